@@ -150,3 +150,15 @@ def test_resumption_names_each_change_of_the_successor(successor, expected_loss)
     assert list_resumption_losses(create_run("A", "a"), create_run("B", "a")) == []
     (loss,) = list_resumption_losses(create_run("A", "a"), successor)
     assert expected_loss in loss
+
+
+def test_lift_drops_no_saved_exclusion_of_an_unread_resumed_writer():
+    runs = [create_run("B", "c", "A", generation=1), RunState("A")]
+    assert get_letters(plan_runs(*runs, letters="a")) == "c"
+    assert get_letters(plan_runs(*runs, letters="a", resumptions=[("A", "B")])) == "ac"
+
+
+def test_resumption_that_a_later_handover_has_reversed_needs_no_confirmation():
+    run = create_run("B", "c", "A", generation=1, abandoned_ids="A")
+    inheritance = plan_runs(run, resumptions=[("A", "B")], resumed_exclusions={"A": create_exclusions("a")})
+    assert (inheritance.possible_losses, get_letters(inheritance)) == ([], "c")

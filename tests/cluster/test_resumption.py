@@ -146,3 +146,47 @@ def test_run_that_release_0_6_abandoned_does_not_take_over_the_backup(cluster, r
         BackupRepository, "read_resumptions", return_value={(get_run_id(cluster), get_run_id(restored))}
     ):
         assert "has gone back" in read_refusal("backup", restored.path, "--output", backup_path)
+
+
+@pytest.mark.parametrize("has_written", [False, True])
+def test_abandoned_run_cannot_prune_the_backup_before_the_resumed_run_writes(
+    cluster, restore_backup, tmp_path, has_written
+):
+    abandoned, backup_path = restore_backup("abandoned"), tmp_path / "backup"
+    run_command("up", abandoned.path, "--detach")
+    if has_written:
+        # Release 0.6.0 left this file after a refused `exclusions allow` too, so it refuses no backup here.
+        back_up_cluster(abandoned, backup_path)
+        (backup_path / f"resumed-run-refused-after-{get_run_id(abandoned)}").touch()
+        back_up_cluster(abandoned, backup_path)
+    expected_numbers = BackupRepository(backup_path).list_numbers()
+    run_command("exclusions", "allow", cluster.path, "--abandon", get_run_id(abandoned))
+    assert "has gone back" in read_refusal("backup", abandoned.path, "--output", backup_path, "--keep", 1)
+    assert BackupRepository(backup_path).list_numbers() == expected_numbers
+
+
+def test_lift_of_an_abandoned_run_keeps_the_exclusions_of_an_unread_resumed_run(
+    cluster, restore_backup, tmp_path
+):
+    exclude_texts(tmp_path / "press.toml", ["a", "b"])
+    back_up_cluster(cluster, backup_path := tmp_path / "backup")
+    abandoned = restore_backup("abandoned")
+    run_command("up", abandoned.path, "--detach")
+    run_command("exclusions", "lift", abandoned.path, "press")
+    back_up_cluster(abandoned, backup_path)
+    # Release 0.6.0 recorded a resumption with this empty file.
+    (backup_path / f"resumed-run-{get_run_id(cluster)}-after-{get_run_id(abandoned)}").touch()
+    run_command("down", cluster.path)
+    for number in (2, 3):  # The resumed run's restore point, and the abandoned run's.
+        options = ["--restore-point", number, "--trial", "--trust-backup-members"]
+        assert count_stored_exclusions(restore_backup(f"restored-{number}", *options)) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K891: the operator's file lists no backup")
+def test_run_that_a_named_operator_abandoned_cannot_write_to_the_backup(
+    cluster, restore_backup, add_holder, tmp_path
+):
+    operator_path, abandoned = add_holder("operator", cluster.path, "admin"), restore_backup("abandoned")
+    run_command("up", abandoned.path, "--detach")
+    run_command("exclusions", "allow", operator_path, "--abandon", get_run_id(abandoned))
+    assert "has gone back" in read_refusal("backup", abandoned.path, "--output", tmp_path / "backup")

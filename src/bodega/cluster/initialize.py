@@ -203,6 +203,10 @@ def _check_previous_run(state: RunState, options: ClusterOptions) -> None:
             "the restored directory or that of the next run as --previous-run, or pass --this-run-only if "
             "you no longer use that run"
         )
+    if state.ledger is None and state.cache_errors:
+        raise InputError(
+            f"the ledger of {options.previous_run_path} {state.problem}, and {state.cache_errors[0]}"
+        )
     if state.ledger is None and not options.trusts_members_file:
         raise InputError(
             f"the ledger of {options.previous_run_path} {state.problem}, so members.toml may lack "

@@ -1,11 +1,13 @@
 """The lists beside cluster.toml: backup locations, and the ids of related runs. Each only grows."""
 
+import contextlib
 import enum
 import logging
 from collections.abc import Iterable
 from pathlib import Path
 
 from bodega.cluster.directory import ClusterDirectory
+from bodega.protocol.errors import InputError
 from bodega.runtime.disk import Disk
 from bodega.runtime.paths import path_exists
 
@@ -23,8 +25,18 @@ class RecordFile(enum.StrEnum):
 
 
 def read_records(cluster: ClusterDirectory, file: RecordFile) -> list[str]:
-    path = _get_path(cluster, file)
-    return path.read_text().splitlines() if path_exists(path) else []
+    """Skip damaged lines in a list of backups. In a list of runs they raise InputError."""
+    path, values = _get_path(cluster, file), []
+    lines = list(filter(None, path.read_bytes().splitlines())) if path_exists(path) else []
+    for line in lines:
+        with contextlib.suppress(UnicodeDecodeError):
+            if b"\0" not in line:
+                values.append(line.decode())
+    if damaged_count := len(lines) - len(values):
+        if file not in (RecordFile.BACKUP_LOCATIONS, RecordFile.BACKUP_LINKS):
+            raise InputError(f"{path} is damaged; repair it so that it has one run id per line")
+        logger.warning("ignoring %d damaged lines of %s", damaged_count, path)
+    return values
 
 
 def write_records(cluster: ClusterDirectory, file: RecordFile, values: Iterable[str]) -> None:
@@ -36,7 +48,7 @@ def add_record(cluster: ClusterDirectory, file: RecordFile, value: str) -> None:
         if value not in read_records(cluster, file):
             with cluster.lock_files():
                 write_records(cluster, file, dict.fromkeys([*read_records(cluster, file), value]))
-    except OSError as error:  # The directory may be a read-only copy.
+    except (OSError, InputError) as error:  # The directory may be a read-only or damaged copy.
         logger.warning("cannot add %s to %s: %s", value, _get_path(cluster, file), error)
 
 

@@ -115,6 +115,10 @@ def check_member_listed(cluster: ClusterDirectory, name: str) -> None:
 
 def read_cached_roster(cluster: ClusterDirectory) -> Roster:
     """Return members.toml with the revocations that the node directories on this host have saved."""
+    return cluster.read_roster().merge_members({}, read_node_revocation_ids(cluster))
+
+
+def read_node_revocation_ids(cluster: ClusterDirectory) -> set[int]:
     revocation_ids: set[int] = set()
     for directory in cluster.list_node_directories() if cluster.is_directory else ():
         with contextlib.suppress(InputError):  # Every node's configuration has them.
@@ -123,7 +127,7 @@ def read_cached_roster(cluster: ClusterDirectory) -> Roster:
     for process in topology.processes.values() if cluster.is_directory else ():
         path = get_control_path(cluster.get_node_directory(process.node), process.name)
         revocation_ids.update(load_control_state(path, topology).revoked_members)
-    return cluster.read_roster().merge_members({}, revocation_ids)
+    return revocation_ids
 
 
 def write_roster_to_nodes(cluster: ClusterDirectory) -> None:

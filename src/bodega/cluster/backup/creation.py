@@ -105,8 +105,7 @@ async def add_restore_point(
         newest_id = previous.manifest.run_id
         is_replaced = newest_id in seal.successor_ids or run_id in restored_runs.get(newest_id, ())
         _check_writer(repository, previous, config, predecessor_ids, is_replaced)
-        if newest_id not in {run_id, *seal.abandoned_ids}:
-            await run_blocking(_check_not_abandoned, repository, previous, run_id)
+        await run_blocking(_check_not_abandoned, repository, previous, run_id, seal.abandoned_ids)
         predecessor_ids |= previous.superseded_run_ids
     cut, unix_time = await fetch_cut(router), int(router.runtime.get_unix_time())
     # The model comes first, because the stores soon delete a superseded version that nobody reads.
@@ -180,20 +179,26 @@ def _check_writer(
         )
 
 
-def _check_not_abandoned(repository: BackupRepository, point: RestorePoint, run_id: str) -> None:
-    """Raise InputError if the operator has gone back from run `run_id` to the run that wrote `point`.
+def _check_not_abandoned(
+    repository: BackupRepository, point: RestorePoint, run_id: str, released_ids: frozenset[str]
+) -> None:
+    """Raise InputError if a run that is not in `released_ids` was resumed in place of run `run_id`.
 
     Run `run_id` may not have been sealed then, and its backups would prune those of the run in use.
+    `point` is the newest restore point.
     """
-    newest_id = point.manifest.run_id
-    is_abandoned = (newest_id, run_id) in repository.read_resumptions()
-    with contextlib.suppress(InputError, CorruptionError):  # That damage may be the reason for the restore.
-        is_abandoned |= run_id in get_seal(repository.read_value(point.ledger_state, LiveState)).abandoned_ids
-    if is_abandoned:
+    newest_id, resumptions = point.manifest.run_id, repository.read_resumptions(committed_only=True)
+    resumed_ids = {resumed_id for resumed_id, abandoned_id in resumptions if abandoned_id == run_id}
+    if newest_id != run_id:
+        if (newest_id, run_id) in repository.read_resumptions():
+            resumed_ids.add(newest_id)
+        with contextlib.suppress(InputError, CorruptionError):  # That damage may have caused the restore.
+            if run_id in get_seal(repository.read_value(point.ledger_state, LiveState)).abandoned_ids:
+                resumed_ids.add(newest_id)
+    if resumed_ids := resumed_ids - released_ids:
         raise InputError(
-            f"`bodega exclusions allow` has gone back from run {run_id} to run {newest_id}, which has the "
-            f"newest restore point in {repository.location}; stop this cluster, or give it another backup "
-            "directory"
+            f"`bodega exclusions allow` has gone back from run {run_id} to run {min(resumed_ids)}, which "
+            f"uses {repository.location}; stop this cluster, or give it another backup directory"
         )
 
 

@@ -6,7 +6,7 @@ restore-points/NUMBER   A checked file with a RestorePoint. It is created exclus
 objects/NUMBER-DIGEST   An immutable file, written for that restore point. Later ones may name it too.
 restored-run-RUN_ID     That run was restored from here. The file lists the ids of the runs that it replaces.
                         It is written once, and only ever causes a refusal.
-resumed-run-ID-after-ID An empty file of release 0.6.0: the first run was resumed in place of the second.
+resumed-run-ID-after-ID The first run was resumed in place of the second. Release 0.6.0 left it empty.
 
 Concurrent commands need no lock. Restore point N names only its own objects and those of the newest one
 before it. Pruning deletes neither kind until some command has created N, after which no other command can.
@@ -91,10 +91,17 @@ class BackupRepository:
         matches = filter(None, map(_match_restore_name, self._storage.list_sizes("")))
         return {m[1]: self._storage.read_file(m[0]).decode(errors="replace").split() for m in matches}
 
-    def read_resumptions(self) -> set[tuple[str, str]]:
-        """Return pairs of the id of a resumed run and that of an abandoned successor."""
-        matches = filter(None, map(_match_resumption_name, self._storage.list_sizes("")))
-        return {(match[1], match[2]) for match in matches}
+    def record_resumption(self, run_id: str, abandoned_id: str) -> None:
+        """Call it after the ledger of `run_id` has committed the release of `abandoned_id`."""
+        self._storage.write_file(f"resumed-run-{run_id}-after-{abandoned_id}", io.BytesIO(b"committed\n"))
+
+    def read_resumptions(self, committed_only: bool = False) -> set[tuple[str, str]]:
+        """Return pairs of the id of a resumed run and that of an abandoned successor.
+
+        `committed_only` omits the empty files, which release 0.6.0 also wrote for a command that then failed.
+        """
+        names = [name for name, size in self._storage.list_sizes("").items() if size or not committed_only]
+        return {(match[1], match[2]) for match in filter(None, map(_match_resumption_name, names))}
 
     def require_existing_backup(self) -> None:
         """Make `start_point` raise InputError if the backup's directories are missing."""

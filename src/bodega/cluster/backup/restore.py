@@ -195,14 +195,33 @@ def read_backup_content(
         logger.warning("cannot read the exclusions of restore point %d: %s", newest.number, error)
         exclusions = None
     chosen_exclusions = repository.read_exclusions(point) if point.number != newest.number else []
+    resumptions = repository.read_resumptions()
+    resumed_ids = {resumed_id for resumed_id, _ in resumptions} - {newest.manifest.run_id}
     return BackupContent(
         newest,
         state,
         exclusions,
         chosen_exclusions,
         repository.read_restored_runs(),
-        repository.read_resumptions(),
+        resumptions,
+        _read_last_exclusions(repository, resumed_ids),
     )
+
+
+def _read_last_exclusions(
+    repository: BackupRepository, run_ids: set[str]
+) -> dict[str, list[MemberExclusions]]:
+    """Return those of the last intact restore point of each of `run_ids` that has one."""
+    exclusions: dict[str, list[MemberExclusions]] = {}
+    for number in sorted(repository.list_numbers(), reverse=True):
+        if not (remaining_ids := run_ids - exclusions.keys()):
+            break
+        try:
+            if (point := repository.read_point(number)).manifest.run_id in remaining_ids:
+                exclusions[point.manifest.run_id] = repository.read_exclusions(point)
+        except (InputError, CorruptionError) as error:
+            logger.warning("cannot read the exclusions of restore point %d: %s", number, error)
+    return exclusions
 
 
 def write_inheritance(

@@ -3,9 +3,10 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 
-from bodega.cluster.access.revocation import read_cached_roster
+from bodega.cluster.access.revocation import read_node_revocation_ids
+from bodega.cluster.access.roster import Roster
 from bodega.cluster.audit.rollback import list_rolled_back_groups
 from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.directory import ClusterDirectory
@@ -14,7 +15,7 @@ from bodega.cluster.handover.old_runs import Handover, OldRun, RunState
 from bodega.cluster.handover.seal import Seal, fetch_seal
 from bodega.cluster.run_records import RecordFile, add_record, read_records
 from bodega.cluster.temporary_ledger import run_ledger_if_stopped, write_seal_markers
-from bodega.protocol.errors import InputError
+from bodega.protocol.errors import CorruptionError, InputError
 from bodega.protocol.topology import LEDGER_GROUP
 from bodega.runtime.paths import path_exists
 
@@ -24,7 +25,7 @@ logger = logging.getLogger(__name__)
 @contextlib.contextmanager
 def open_old_run(cluster: ClusterDirectory) -> Iterator[OldRun]:
     """If the cluster is stopped on this host, its registries run during the block."""
-    state = read_cached_state(cluster)
+    state = read_cached_state(cluster, skips_damaged_files=True)
     with run_ledger_if_stopped(cluster) as problem:
         if not problem and LEDGER_GROUP in list_rolled_back_groups(cluster):
             problem = "was rolled back"
@@ -34,14 +35,32 @@ def open_old_run(cluster: ClusterDirectory) -> Iterator[OldRun]:
             yield OldRun(state, cluster.connect_as_operator)
 
 
-def read_cached_state(cluster: ClusterDirectory) -> RunState:
-    plan = cluster.read_config().plan
+def read_cached_state(cluster: ClusterDirectory, skips_damaged_files: bool = False) -> RunState:
+    """With `skips_damaged_files`, the errors of members.toml and of the quotas go to `cache_errors`."""
+    plan, roster, cache_errors = cluster.read_config().plan, Roster(members=[]), []
+    policies = plan.exclusion_policies
+
+    @contextlib.contextmanager
+    def skip_damaged_file() -> Iterator[None]:
+        try:
+            yield
+        except InputError as error:
+            if not skips_damaged_files:
+                raise
+            cache_errors.append(str(error))
+            logger.warning("ignoring a file and any change in it that the ledger has not received: %s", error)
+
+    with skip_damaged_file():
+        roster = cluster.read_roster()
+    with skip_damaged_file():
+        policies = (*policies, *(read_initial_policies(cluster) if cluster.is_directory else ()))
     return RunState(
         plan.manifest.run_id,
         frozenset(read_records(cluster, RecordFile.PREDECESSORS)),
-        read_cached_roster(cluster),
+        roster.merge_members({}, read_node_revocation_ids(cluster)),
         read_cached_seal(cluster),
-        (*plan.exclusion_policies, *(read_initial_policies(cluster) if cluster.is_directory else ())),
+        policies,
+        cache_errors=tuple(cache_errors),
     )
 
 
@@ -72,6 +91,24 @@ def record_successor(
             state.run_id,
             cluster.path,
         )
+
+
+def record_resumption(cluster: ClusterDirectory, abandoned_ids: Collection[str]) -> None:
+    """Record `abandoned_ids` in the cluster's backups, because those runs may be unsealed and still serve."""
+    run_id = cluster.read_config().plan.manifest.run_id
+    for location in read_records(cluster, RecordFile.BACKUP_LOCATIONS):
+        for abandoned_id in sorted(abandoned_ids):
+            try:
+                repository = BackupRepository(location)
+                repository.read_newest_point()  # It fails for an unmounted volume.
+                repository.record_resumption(run_id, abandoned_id)
+            except (OSError, InputError, CorruptionError) as error:
+                logger.warning(
+                    "run %s can still write to %s and prune it; stop that run, or repeat this command: %s",
+                    abandoned_id,
+                    location,
+                    error,
+                )
 
 
 async def fetch_known_seal(cluster: ClusterDirectory) -> Seal:

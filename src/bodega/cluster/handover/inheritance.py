@@ -26,6 +26,8 @@ class BackupContent(NamedTuple):
     chosen_exclusions: list[MemberExclusions]  # Of the point to restore.
     restored_runs: Mapping[str, Collection[str]] = {}  # See `BackupRepository.read_restored_runs`.
     resumptions: Collection[tuple[str, str]] = ()  # See `BackupRepository.read_resumptions`.
+    # By run id: the exclusions of the last restore point of each run that `resumptions` lists as resumed.
+    resumed_exclusions: Mapping[str, list[MemberExclusions]] = {}
 
 
 class Inheritance(NamedTuple):
@@ -55,6 +57,11 @@ def plan_restore(runs: list[RunState], backup: BackupContent, awaits_exclusions:
             *(MemberExclusions(policy) for run in runs for policy in run.cached_policies),
         ]
     )
+    # An unread run that may be in use lacks the lifts of its abandoned successor, so those drop no tag of it.
+    saved_by_run = {**backup.resumed_exclusions, writer.run_id: saved}
+    unread_ids = {*missing_ids, source.run_id} - {run.run_id for run in runs if run.ledger is not None}
+    for run_id in sorted(unread_ids & saved_by_run.keys()):
+        exclusions = merge_exclusions([*exclusions, *_undo_lifts(saved_by_run[run_id], exclusions)])
     roster = functools.reduce(Roster.merge_roster, [source.roster, *(r.roster for r in runs), newest.roster])
 
     losses = [
@@ -154,7 +161,8 @@ def _list_missing_runs(source: RunState, writer: RunState, backup: BackupContent
     seal = source.seal.add_entries(saved_seal.entries) if source is writer else source.seal
     covered_ids = {source.run_id, *source.predecessor_ids, *seal.abandoned_ids}
     run_ids = {writer.run_id, *backup.restored_runs, *writer.seal.successor_ids} - covered_ids
-    run_ids.update(resumed_id for resumed_id, run_id in backup.resumptions if run_id == source.run_id)
+    resumed_ids = {resumed_id for resumed_id, run_id in backup.resumptions if run_id == source.run_id}
+    run_ids |= resumed_ids - seal.abandoned_ids
     # The writer may have continued, or have been resumed, although `source` was not sealed for it.
     abandoned_ids = saved_seal.abandoned_ids | writer.seal.abandoned_ids
     if not saved_seal.is_suspended:

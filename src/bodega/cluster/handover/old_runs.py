@@ -45,6 +45,7 @@ class RunState(NamedTuple):
     problem: str = "does not answer"  # Why `ledger` is None.
     exclusions: tuple[MemberExclusions, ...] = ()
     has_all_exclusions: bool = False  # Every shard has answered.
+    cache_errors: tuple[str, ...] = ()  # One for each damaged file that `roster` or `cached_policies` omits.
 
 
 class OldRun(NamedTuple):

@@ -5,7 +5,12 @@ import logging
 from collections.abc import Collection
 
 from bodega.cluster.directory import ClusterDirectory
-from bodega.cluster.handover.directories import open_old_run, read_cached_state, record_successor
+from bodega.cluster.handover.directories import (
+    open_old_run,
+    read_cached_state,
+    record_resumption,
+    record_successor,
+)
 from bodega.cluster.handover.inheritance import list_resumption_losses
 from bodega.cluster.handover.old_runs import Handover, RunState, read_run
 from bodega.cluster.handover.seal import release_seal
@@ -53,6 +58,7 @@ def resume_run(
         if old_run.connect is None:
             raise RequestRefusedError(f"the ledger of {cluster.path} {old_run.cached_state.problem}")
         asyncio.run(release_run())
+    record_resumption(cluster, (resumed.seal.successor_ids | resumed.seal.abandoned_ids) & set(abandoned_ids))
 
 
 def _seal_successor(successor: ClusterDirectory, resumed: RunState, abandoned_ids: Collection[str]) -> None:
