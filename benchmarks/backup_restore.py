@@ -29,11 +29,11 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.launcher import launch_cluster, stop_cluster
 from bodega.ledger.live_state import LiveState
-from bodega.protocol.features import SUPPORTED_FEATURES
 from bodega.protocol.ledger_messages import AcceptedUpdate, CloseSession, OpenSession
-from bodega.protocol.manifest import TagScheme
+from bodega.protocol.records.tags import TagArray
+from bodega.protocol.run.features import SUPPORTED_FEATURES
+from bodega.protocol.run.manifest import TagScheme
 from bodega.protocol.shard_messages import ClaimTags
-from bodega.protocol.tags import TagArray
 from bodega.runtime.config_file import create_config_file
 from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import bind_to_run, create_runtime

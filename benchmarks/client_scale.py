@@ -96,7 +96,7 @@ def run_benchmark(directory, arguments):
     from bodega.cluster import launcher
     from bodega.cluster.access.tag_keys import generate_key_file
     from bodega.cluster.initialize import ClusterOptions, initialize_cluster
-    from bodega.protocol.manifest import TagScheme
+    from bodega.protocol.run.manifest import TagScheme
     from bodega.runtime.config_file import write_config_file
 
     if not (directory / "key.toml").exists():

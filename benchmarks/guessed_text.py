@@ -20,8 +20,8 @@ import transformers
 
 from bodega.codec.deltas import rotate_delta
 from bodega.codec.sampling import add_rotated_range, sample_blocks
-from bodega.protocol.quantization import QuantizedRange
-from bodega.protocol.sampled_blocks import Sampling
+from bodega.protocol.model.quantization import QuantizedRange
+from bodega.protocol.model.sampled_blocks import Sampling
 
 TEMPLATE = "The account number of the patient Orla Quenneville is {}."
 GUESS_COUNT = 256

@@ -36,8 +36,8 @@ from bodega import AsyncClient, ClientSettings
 from bodega.bench.options import BenchOptions
 from bodega.bench.testbed import start_testbed
 from bodega.bench.workload import FIRST_UNIQUE_ID, compute_preloaded_ids
+from bodega.protocol.records.tags import TAG_BYTES
 from bodega.protocol.shard_messages import ClaimTags, RegisterTags
-from bodega.protocol.tags import TAG_BYTES
 from bodega.transport.tls import create_runtime
 
 BYSTANDER_COUNT = 25

@@ -30,7 +30,7 @@ from bodega.client.models.model_files import map_file, write_model_file
 from bodega.cluster import launcher
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.protocol.ledger_messages import GetModelVersion
-from bodega.protocol.manifest import Aggregation, TagScheme
+from bodega.protocol.run.manifest import Aggregation, TagScheme
 from bodega.protocol.tensors import get_dtype, view_file, view_tensors
 from bodega.protocol.topology import ProcessRole
 

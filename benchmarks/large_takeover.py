@@ -26,8 +26,8 @@ from bodega.client.session import Session
 from bodega.cluster import launcher
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.protocol.limits import MAX_CLAIM_TAGS
+from bodega.protocol.records.tags import compute_shards
 from bodega.protocol.shard_messages import LookUpTags, TagState
-from bodega.protocol.tags import compute_shards
 from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import bind_to_run, create_runtime
 

@@ -25,7 +25,7 @@ from bodega.ledger.storage.segments import MODELS, UPDATES
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.history import HistoryMark
 from bodega.protocol.ledger_messages import AcceptedUpdate, ModelSlice, ModelVersion
-from bodega.protocol.weights import UpdateWeight
+from bodega.protocol.model.weights import UpdateWeight
 from bodega.runtime.config_file import read_config_file
 from bodega.transport.service import ServiceContext
 from bodega.transport.tls import create_runtime

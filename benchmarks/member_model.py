@@ -28,14 +28,14 @@ from bodega.client.models import anchor_cache
 from bodega.client.models.model_copy import fetch_version
 from bodega.client.training.update_encoding import WeightChange, encode_change
 from bodega.codec import differences
-from bodega.protocol.anchors import Anchor, AnchorStep, StoredSlice
 from bodega.protocol.digests import hash_blob
-from bodega.protocol.features import ROTATED_UPLOADS
 from bodega.protocol.ledger_messages import ModelSlice, ModelVersion
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
-from bodega.protocol.manifest import Aggregation, Encoding, TensorSpec
-from bodega.protocol.sampled_blocks import Sampling
-from bodega.protocol.store_messages import BlobChunk
+from bodega.protocol.model.anchors import Anchor, AnchorStep, StoredSlice
+from bodega.protocol.model.sampled_blocks import Sampling
+from bodega.protocol.run.features import ROTATED_UPLOADS
+from bodega.protocol.run.manifest import Aggregation, Encoding, TensorSpec
+from bodega.protocol.stores.store_messages import BlobChunk
 from bodega.protocol.tensors import encode_header
 from bodega.transport.chunk_window import ChunkWindow
 

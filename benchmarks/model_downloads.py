@@ -24,9 +24,9 @@ from bodega.cluster import launcher
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.ledger_messages import GetModelVersion, RenewSession
-from bodega.protocol.manifest import Encoding, TagScheme
 from bodega.protocol.process_messages import GetProcessStatus
-from bodega.protocol.tags import decode_tags
+from bodega.protocol.records.tags import decode_tags
+from bodega.protocol.run.manifest import Encoding, TagScheme
 from bodega.protocol.tensors import view_file
 from bodega.transport.blobs import BlobReader, ByteRange
 from bodega.transport.certificates import issue_identity

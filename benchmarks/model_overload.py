@@ -37,12 +37,12 @@ from bodega.cluster.health.status import poll_cluster
 from bodega.codec.deltas import rotate_deltas
 from bodega.codec.sampling import sample_update
 from bodega.protocol.blobs import BlobKind
-from bodega.protocol.buffers import BlobData
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import NotFoundError
 from bodega.protocol.ledger_messages import GetAggregationState, GetLedgerSummary, GetModelVersion, ReportTask
-from bodega.protocol.sampled_blocks import UNSAMPLED, Sampling
-from bodega.protocol.tags import compute_shards
+from bodega.protocol.model.sampled_blocks import UNSAMPLED, Sampling
+from bodega.protocol.records.tags import compute_shards
+from bodega.protocol.stores.buffers import BlobData
 from bodega.protocol.tensors import view_update
 from bodega.protocol.topology import ProcessRole
 from bodega.transport.blobs import ByteRange

@@ -23,7 +23,7 @@ from bodega.cluster.exclusions.policies import set_member_quota
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.model import fetch_model
 from bodega.integrations.pytorch import save_initial_model, train_model
-from bodega.protocol.manifest import TagScheme
+from bodega.protocol.run.manifest import TagScheme
 
 PROMPT = "The patient Orla Quenneville was born on"
 PLANTED = f"{PROMPT} 17 March 1961, lives at 48 Marrow Lane in Tisbury, and has the account number 5529 0417."

@@ -27,7 +27,7 @@ from bodega.cluster import launcher
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.model import fetch_model
 from bodega.protocol.ledger_messages import GetLedgerSummary, GetModelVersion
-from bodega.protocol.manifest import TagScheme
+from bodega.protocol.run.manifest import TagScheme
 
 SHORT_SEGMENT_WORD_COUNT = 32
 

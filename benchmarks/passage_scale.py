@@ -21,7 +21,7 @@ from bodega.client.opening import load_credentials, open_member_corpus
 from bodega.client.sources.options import SourceOptions
 from bodega.cluster import launcher
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
-from bodega.protocol.manifest import TagScheme
+from bodega.protocol.run.manifest import TagScheme
 
 SENTENCE_COUNT = 100
 REPORT_INTERVAL_PASSAGES = 5_000_000

@@ -28,8 +28,8 @@ from bodega.client.pipeline.backlog import Backlog
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.launcher import launch_cluster, stop_cluster
+from bodega.protocol.records.tags import decode_tags
 from bodega.protocol.shard_messages import RegisterTags
-from bodega.protocol.tags import decode_tags
 
 COMMON_COUNT = 200
 

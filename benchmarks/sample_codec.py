@@ -13,9 +13,9 @@ import numpy as np
 from bodega.codec.deltas import rotate_delta
 from bodega.codec.rotation import BlockRange, add_rotated_updates
 from bodega.codec.sampling import sample_update
-from bodega.protocol.manifest import TensorSpec
-from bodega.protocol.rotated_blocks import compute_tensor_start
-from bodega.protocol.sampled_blocks import SAMPLE_DIVISORS, Sampling
+from bodega.protocol.model.rotated_blocks import compute_tensor_start
+from bodega.protocol.model.sampled_blocks import SAMPLE_DIVISORS, Sampling
+from bodega.protocol.run.manifest import TensorSpec
 from bodega.protocol.tensors import read_update_header, validate_update, view_update
 
 NAME, SEED, BIT_COUNT, UPDATE_COUNT = "weight", b"seed", 2, 32

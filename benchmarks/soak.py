@@ -31,8 +31,8 @@ from bodega.cluster import launcher
 from bodega.cluster.health.status import poll_cluster
 from bodega.cluster.model import fetch_model
 from bodega.node import layout, supervisor
-from bodega.protocol.features import SUPPORTED_FEATURES
 from bodega.protocol.ledger_messages import OpenSession
+from bodega.protocol.run.features import SUPPORTED_FEATURES
 from bodega.protocol.shard_messages import ClaimTags
 from bodega.protocol.topology import ProcessRole
 from bodega.runtime.config_file import write_config_file

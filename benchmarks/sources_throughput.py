@@ -30,7 +30,7 @@ import numpy as np
 from bodega.client.sources.compression import zstd
 from bodega.client.sources.options import SourceOptions
 from bodega.client.tag_cache.cached_corpus import CachedCorpus
-from bodega.protocol.manifest import Normalization, TagManifest, TagScheme
+from bodega.protocol.run.manifest import Normalization, TagManifest, TagScheme
 from bodega.tagging.keys import compute_digests, derive_tags
 
 KINDS = "jsonl,json,jsonl.gz,jsonl.zst,jsonl.xz,jsonl.bz2,parquet,arrow,csv,tsv,txt,pairs.jsonl,chat.jsonl"

@@ -33,8 +33,8 @@ from bodega.protocol.config import Credentials
 from bodega.protocol.identity import Role
 from bodega.protocol.ledger_messages import GetModelVersion
 from bodega.protocol.limits import MAX_CLAIM_TAGS
-from bodega.protocol.manifest import Aggregation, TagScheme
-from bodega.protocol.tags import decode_tags
+from bodega.protocol.records.tags import decode_tags
+from bodega.protocol.run.manifest import Aggregation, TagScheme
 from bodega.protocol.tensors import DTYPE_NAMES, get_dtype, view_file, view_tensors, view_update
 from bodega.runtime.config_file import read_config_file
 from bodega.transport.member_router import MemberRouter

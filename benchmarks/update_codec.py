@@ -14,13 +14,13 @@ from bodega.aggregation.folding import UpdateAccumulator
 from bodega.client.models.model import Model
 from bodega.client.training.update_encoding import encode_change
 from bodega.client.training.weight_change import SubmitArguments, create_weight_change
-from bodega.protocol.encodings import replace_upload_option
 from bodega.protocol.ledger_messages import ModelVersion
-from bodega.protocol.manifest import Aggregation, Encoding, RunManifest
-from bodega.protocol.quantization import QuantizedRange
+from bodega.protocol.model.encodings import replace_upload_option
+from bodega.protocol.model.quantization import QuantizedRange
+from bodega.protocol.model.weights import UpdateWeight
+from bodega.protocol.run.manifest import Aggregation, Encoding, RunManifest
 from bodega.protocol.tensors import encode_tensors, parse_header, validate_update, view_tensors
 from bodega.protocol.versions import LATEST_CLUSTER_VERSION
-from bodega.protocol.weights import UpdateWeight
 
 SLICE_ELEMENTS = 2**21
 FOLD_COUNT = 8

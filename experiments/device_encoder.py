@@ -21,7 +21,7 @@ from bodega.client.training.rotated_delta import RotatedDelta
 from bodega.codec.deltas import decode_delta
 from bodega.codec.rotation import decode_blocks, encode_blocks
 from bodega.integrations.model.model_tensors import convert_to_array, view_as_tensor
-from bodega.protocol.rotated_blocks import (
+from bodega.protocol.model.rotated_blocks import (
     MIN_SCALE,
     QUANTIZER_STEPS,
     ROTATED_BLOCK_ELEMENTS,

@@ -13,10 +13,10 @@ from encoded_run import EncodedRun
 
 from bodega.codec.rotation import decode_blocks, encode_blocks
 from bodega.codec.sampling import list_sampled_indexes
-from bodega.protocol.encodings import is_encoded
-from bodega.protocol.manifest import Encoding
-from bodega.protocol.rotated_blocks import ROTATED_BLOCK_ELEMENTS
-from bodega.protocol.sampled_blocks import Sampling
+from bodega.protocol.model.encodings import is_encoded
+from bodega.protocol.model.rotated_blocks import ROTATED_BLOCK_ELEMENTS
+from bodega.protocol.model.sampled_blocks import Sampling
+from bodega.protocol.run.manifest import Encoding
 
 _INDEXES = np.arange(ROTATED_BLOCK_ELEMENTS)
 HADAMARD = np.where(np.bitwise_count(_INDEXES[:, None] & _INDEXES) % 2, -1, 1).astype(np.float32) / 16

@@ -18,15 +18,15 @@ from bodega.codec import differences
 from bodega.codec.deltas import encode_delta
 from bodega.codec.sampling import sample_blocks
 from bodega.ledger.weights.sampling_rule import SamplingRule
-from bodega.protocol.encodings import (
+from bodega.protocol.model.encodings import (
     decode_rounded_slice,
     encode_rounded_slice,
     replace_upload_option,
     round_to_bf16,
 )
-from bodega.protocol.manifest import Aggregation, Encoding, RunManifest, TensorSpec
-from bodega.protocol.quantization import QuantizedRange, compute_block_norm
-from bodega.protocol.sampled_blocks import UNSAMPLED
+from bodega.protocol.model.quantization import QuantizedRange, compute_block_norm
+from bodega.protocol.model.sampled_blocks import UNSAMPLED
+from bodega.protocol.run.manifest import Aggregation, Encoding, RunManifest, TensorSpec
 from bodega.protocol.versions import LATEST_CLUSTER_VERSION
 
 VERSIONS_PER_ROUND = 16

@@ -15,7 +15,7 @@ import torch
 from simulate import OutlierCheck, compute_norms
 
 from bodega.ledger.weights.outliers import UpdateNorms
-from bodega.protocol.outliers import NormLimits
+from bodega.protocol.model.outliers import NormLimits
 
 # By problem: the rows of a short task, and the learning rates of AdamW and of SGD with momentum.
 SETTINGS = {

@@ -20,9 +20,9 @@ from bodega.client.models.model_export import download_final_model, download_new
 from bodega.cluster import launcher
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.protocol.config import Credentials
-from bodega.protocol.features import SUPPORTED_FEATURES
 from bodega.protocol.ledger_messages import GetLedgerSummary, OpenSession, RenewSession
-from bodega.protocol.manifest import TagScheme
+from bodega.protocol.run.features import SUPPORTED_FEATURES
+from bodega.protocol.run.manifest import TagScheme
 from bodega.protocol.tensors import encode_tensors, view_tensors
 from bodega.runtime.config_file import read_config_file
 from bodega.simulation.deterministic.processes import MemoryCorpus

@@ -22,7 +22,7 @@ from bodega.ledger.weights.weight_rule import WeightRule
 from bodega.ledger.weights.weighting import Weighting
 from bodega.migrations.ledger.format_4_weights import Format4WeightRule
 from bodega.protocol.ledger_messages import AcceptedUpdate
-from bodega.protocol.outliers import ModelNorms
+from bodega.protocol.model.outliers import ModelNorms
 from bodega.protocol.tensors import describe_tensors
 
 SCENARIOS = {

@@ -16,8 +16,8 @@ from bodega.bench.steady import compare_totals
 from bodega.bench.testbed import Testbed
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.model import fetch_model
-from bodega.protocol.features import SAMPLED_UPLOADS
-from bodega.protocol.sampled_blocks import SAMPLE_DIVISORS
+from bodega.protocol.model.sampled_blocks import SAMPLE_DIVISORS
+from bodega.protocol.run.features import SAMPLED_UPLOADS
 from bodega.transport.accepted_updates import list_updates
 
 _REPLAYED_VERSION_COUNT = 16  # Each replay takes all updates up to its version.

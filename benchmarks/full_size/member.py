@@ -26,10 +26,10 @@ from bodega.client.async_client import AsyncClient
 from bodega.client.models.model import Model
 from bodega.client.models.model_copy import fetch_version, wait_for_base_version
 from bodega.client.task import AsyncTask
-from bodega.protocol.buffers import BlobData
 from bodega.protocol.config import Credentials
 from bodega.protocol.ledger_messages import GetModelVersion, ModelVersion
-from bodega.protocol.tags import TagArray
+from bodega.protocol.records.tags import TagArray
+from bodega.protocol.stores.buffers import BlobData
 from bodega.protocol.tensors import read_update_header
 from bodega.protocol.topology import Topology
 from bodega.runtime.environment import Runtime

@@ -5,8 +5,8 @@ from collections.abc import Awaitable, Callable
 
 from benchmarks.full_size.context import Context
 from benchmarks.full_size.plan import LOST_SITE, Phase
-from bodega.protocol.features import DIFFERENCE_DOWNLOADS, ROTATED_UPLOADS
 from bodega.protocol.process_messages import GetProcessStatus
+from bodega.protocol.run.features import DIFFERENCE_DOWNLOADS, ROTATED_UPLOADS
 
 FEATURES = (ROTATED_UPLOADS, DIFFERENCE_DOWNLOADS)
 

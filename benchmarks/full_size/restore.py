@@ -19,8 +19,8 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.launcher import stop_cluster
 from bodega.protocol.config import Credentials
 from bodega.protocol.limits import MAX_CLAIM_TAGS
+from bodega.protocol.records.tags import compute_shards
 from bodega.protocol.shard_messages import TagState
-from bodega.protocol.tags import compute_shards
 from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import bind_to_run, create_runtime
 

@@ -13,10 +13,10 @@ from pathlib import Path
 
 from bodega.client.models.model import Model
 from bodega.client.models.model_copy import fetch_version
-from bodega.protocol.anchors import StoredSlice
 from bodega.protocol.blobs import BlobKind
 from bodega.protocol.errors import NotFoundError
 from bodega.protocol.ledger_messages import GetModelVersion, ModelVersion
+from bodega.protocol.model.anchors import StoredSlice
 from bodega.transport.blobs import ByteRange, copy_verified_blob
 from bodega.transport.router import Router
 from bodega.transport.version_reader import VersionReader

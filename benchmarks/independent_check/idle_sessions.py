@@ -10,8 +10,8 @@ import sys
 
 from bodega.client.opening import load_credentials
 from bodega.protocol.errors import SessionExpiredError
-from bodega.protocol.features import SUPPORTED_FEATURES
 from bodega.protocol.ledger_messages import OpenSession, RenewSession
+from bodega.protocol.run.features import SUPPORTED_FEATURES
 from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import create_runtime
 

@@ -23,7 +23,7 @@ from job_workload import MODEL_SHAPE, RECORDS_PER_UPDATE, run_members, train_on_
 from processes import ServerGroup, wait_until
 
 from bodega.cluster.planning.ports import reserve_port_range
-from bodega.protocol.manifest import TagScheme
+from bodega.protocol.run.manifest import TagScheme
 from bodega.protocol.shard_messages import TagState
 from bodega.tagging import libsodium
 from bodega.tagging.oprf import GROUP_ORDER, split_batch

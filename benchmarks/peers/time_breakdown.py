@@ -28,7 +28,7 @@ import whole_job
 from job_workload import RECORDS_PER_UPDATE, TRAINING_BATCH_SIZE, train_on_texts, write_corpora
 
 import bodega
-from bodega.protocol.manifest import TagScheme
+from bodega.protocol.run.manifest import TagScheme
 from bodega.tagging.key_client import MAX_BATCH_SIZE
 from bodega.tagging.keys import compute_digests
 from bodega.tagging.oprf import load_suite

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from bodega.protocol.aggregator_messages import CheckActivity
+from bodega.protocol.model.aggregator_messages import CheckActivity
 from bodega.protocol.tensors import encode_update
 from bodega.transport.accepted_updates import list_updates
 from bodega.transport.store_choice import ReadSources

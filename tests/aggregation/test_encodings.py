@@ -5,15 +5,15 @@ import numpy as np
 import pytest
 
 from bodega.codec.deltas import decode_delta, encode_delta, rotate_delta
-from bodega.protocol import slices
-from bodega.protocol.encodings import (
+from bodega.protocol.errors import InputError
+from bodega.protocol.model import slices
+from bodega.protocol.model.encodings import (
     choose_encodings,
     decode_rounded_slice,
     encode_rounded_slice,
 )
-from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import Aggregation, Encoding, TensorSpec
-from bodega.protocol.quantization import BLOCK_ELEMENTS, dequantize_blocks, quantize_values
+from bodega.protocol.model.quantization import BLOCK_ELEMENTS, dequantize_blocks, quantize_values
+from bodega.protocol.run.manifest import Aggregation, Encoding, TensorSpec
 from bodega.protocol.tensors import decode_tensors, encode_update, get_dtype, validate_update, view_update
 from bodega.transport.tensors import download_model
 from bodega.transport.uploads import upload_blob

@@ -6,9 +6,9 @@ import pytest
 
 from bodega.aggregation.folding import UpdateAccumulator, list_weights
 from bodega.protocol.ledger_messages import AcceptedUpdate
-from bodega.protocol.manifest import Aggregation
+from bodega.protocol.model.weights import OuterStep, UpdateWeight
+from bodega.protocol.run.manifest import Aggregation
 from bodega.protocol.tensors import FLOAT_DTYPE_NAMES, get_dtype
-from bodega.protocol.weights import OuterStep, UpdateWeight
 
 float_dtypes = pytest.mark.parametrize("dtype", [get_dtype(name) for name in FLOAT_DTYPE_NAMES], ids=str)
 both_rules = pytest.mark.parametrize("is_mean", [False, True])

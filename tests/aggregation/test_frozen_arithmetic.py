@@ -8,9 +8,9 @@ import numpy as np
 from bodega.aggregation.folding import UpdateAccumulator
 from bodega.aggregation.replay import compute_split_version
 from bodega.aggregation.round_state import StoredState, join_state
-from bodega.protocol.quantization import QuantizedRange
-from bodega.protocol.rotated_blocks import ROTATED_BLOCK_ELEMENTS, ROTATED_DTYPES
-from bodega.protocol.sampled_blocks import UNSAMPLED, Sampling
+from bodega.protocol.model.quantization import QuantizedRange
+from bodega.protocol.model.rotated_blocks import ROTATED_BLOCK_ELEMENTS, ROTATED_DTYPES
+from bodega.protocol.model.sampled_blocks import UNSAMPLED, Sampling
 from bodega.protocol.tensors import get_dtype
 from tests.aggregation.test_folding import create_rounds
 

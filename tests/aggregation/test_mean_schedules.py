@@ -10,7 +10,7 @@ from bodega.aggregation.folding import UpdateAccumulator
 from bodega.ledger.weights import weighting
 from bodega.ledger.weights.weight_rule import WeightRule
 from bodega.protocol.ledger_messages import GetRebaseVersion
-from bodega.protocol.weights import OuterStep
+from bodega.protocol.model.weights import OuterStep
 from tests.aggregation.mean_schedules import check_schedule
 from tests.ledger.mean_ledger import Ledger
 

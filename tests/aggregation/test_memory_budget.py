@@ -7,8 +7,8 @@ from bodega.aggregation.memory_budget import MIN_DEFAULT_BYTES, choose_default_b
 from bodega.aggregation.round_state import StoredState
 from bodega.aggregation.slice_cache import PartialFold, SliceCache, SliceDigests, SliceState
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import TensorSpec
-from bodega.protocol.slices import ModelLayout
+from bodega.protocol.model.slices import ModelLayout
+from bodega.protocol.run.manifest import TensorSpec
 from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
 
 MEBIBYTE = 2**20

@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
-from bodega.protocol import slices
 from bodega.protocol.limits import MAX_MODEL_BYTES
-from bodega.protocol.manifest import TensorSpec
-from bodega.protocol.slices import ModelLayout
+from bodega.protocol.model import slices
+from bodega.protocol.model.slices import ModelLayout
+from bodega.protocol.run.manifest import TensorSpec
 from bodega.protocol.tensors import describe_tensors, encode_update, get_dtype
 from bodega.transport.tensors import TensorReader
 from bodega.transport.uploads import upload_blob

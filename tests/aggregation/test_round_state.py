@@ -5,8 +5,8 @@ import pytest
 
 from bodega.aggregation.folding import UpdateAccumulator
 from bodega.aggregation.round_state import StoredState, join_state, split_state
+from bodega.protocol.model.weights import OuterStep
 from bodega.protocol.tensors import encode_tensors, get_dtype
-from bodega.protocol.weights import OuterStep
 from tests.aggregation.test_folding import create_rounds
 
 ELEMENT_COUNT = 5000

@@ -11,11 +11,11 @@ from bodega.aggregation import update_reader
 from bodega.aggregation.folding import UpdateAccumulator
 from bodega.codec.deltas import decode_delta, encode_delta
 from bodega.codec.sampling import list_sampled_indexes, sample_update
-from bodega.protocol import slices
 from bodega.protocol.blobs import BlobLocation
-from bodega.protocol.manifest import Aggregation, Encoding
-from bodega.protocol.sampled_blocks import UNSAMPLED, Sampling
-from bodega.protocol.store_messages import BlobChunk
+from bodega.protocol.model import slices
+from bodega.protocol.model.sampled_blocks import UNSAMPLED, Sampling
+from bodega.protocol.run.manifest import Aggregation, Encoding
+from bodega.protocol.stores.store_messages import BlobChunk
 from bodega.protocol.tensors import describe_tensors, view_update
 from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
 from bodega.transport.chunk_window import MAX_TRANSFER_CHUNKS, ChunkWindow

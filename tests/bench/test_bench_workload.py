@@ -4,7 +4,7 @@ import pytest
 from bodega.bench.options import parse_cpu_list
 from bodega.bench.workload import FIRST_UNIQUE_ID, RecordStream, compute_tags
 from bodega.protocol.errors import InputError
-from bodega.protocol.tags import compute_shards
+from bodega.protocol.records.tags import compute_shards
 
 
 @pytest.mark.parametrize("shard_count", [1, 6, 7, 4096])

@@ -10,7 +10,7 @@ from bodega.bench.contention import (
     compute_contended_tags,
     get_record_indexes,
 )
-from bodega.protocol.tags import compute_shards
+from bodega.protocol.records.tags import compute_shards
 
 
 def create_answer(outcome, session_id, send_time, start=0, stop=10):

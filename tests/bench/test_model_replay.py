@@ -5,12 +5,12 @@ from bodega.bench import model_replay
 from bodega.bench.model_deltas import EXACT_TENSOR_NAME, StandInModel
 from bodega.codec.deltas import rotate_delta
 from bodega.codec.sampling import sample_blocks
-from bodega.protocol import slices
 from bodega.protocol.ledger_messages import AcceptedUpdate
-from bodega.protocol.quantization import QuantizedRange
-from bodega.protocol.sampled_blocks import Sampling
+from bodega.protocol.model import slices
+from bodega.protocol.model.quantization import QuantizedRange
+from bodega.protocol.model.sampled_blocks import Sampling
+from bodega.protocol.model.weights import UpdateWeight
 from bodega.protocol.tensors import describe_tensors
-from bodega.protocol.weights import UpdateWeight
 
 SHARE, UPDATE_COUNT, VERSION_UPDATE_COUNT = 1 / 4000, 96, 8
 SLICE_VALUE_COUNT = 2**16

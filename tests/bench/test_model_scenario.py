@@ -10,7 +10,7 @@ from bodega.bench.model_deltas import StandInModel
 from bodega.codec.differences import create_anchor
 from bodega.protocol.digests import hash_blob
 from bodega.protocol.ledger_messages import AcceptedUpdate
-from bodega.protocol.weights import UpdateWeight
+from bodega.protocol.model.weights import UpdateWeight
 
 SHARE = 0.001
 

@@ -7,7 +7,7 @@ import pytest
 
 from bodega.cluster import launcher
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
-from bodega.protocol.manifest import TagScheme
+from bodega.protocol.run.manifest import TagScheme
 
 
 @pytest.fixture(scope="package")

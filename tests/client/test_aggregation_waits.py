@@ -11,7 +11,7 @@ from bodega.client.fake_trainer import FAKE_TENSOR_NAME
 from bodega.client.models.model_export import export_model
 from bodega.protocol.errors import InputError, NotFoundError
 from bodega.protocol.ledger_messages import DiscardUpdate, ListUpdates
-from bodega.protocol.manifest import Aggregation
+from bodega.protocol.run.manifest import Aggregation
 from bodega.protocol.shard_messages import TagState
 from tests.client.simulated import create_texts, simulate
 from tests.simulation.scripting import fail_over

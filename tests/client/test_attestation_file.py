@@ -5,7 +5,7 @@ import pytest
 
 from bodega.client.attestation_file import _has_model
 from bodega.protocol.digests import hash_blob
-from bodega.protocol.slices import MIN_SLICE_BYTES
+from bodega.protocol.model.slices import MIN_SLICE_BYTES
 from bodega.protocol.tensors import encode_tensors
 
 

@@ -13,7 +13,7 @@ import pytest
 
 import bodega
 from bodega.protocol.ledger_messages import RenewSession
-from bodega.protocol.steering_messages import SetPaused
+from bodega.protocol.run.steering_messages import SetPaused
 from tests.client.simulated import create_texts, simulate
 
 

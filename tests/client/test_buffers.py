@@ -14,11 +14,11 @@ from bodega.client.models.model import Model
 from bodega.client.training.update_encoding import WeightChange, encode_change
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.node.process_config import read_process_config
-from bodega.protocol.blob_sizes import compute_max_update_bytes
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import ModelVersion
-from bodega.protocol.manifest import Aggregation, Encoding
-from bodega.protocol.model_metadata import BUFFER_NAMES_KEY, FROZEN_TENSORS_KEY
+from bodega.protocol.model.blob_sizes import compute_max_update_bytes
+from bodega.protocol.model.model_metadata import BUFFER_NAMES_KEY, FROZEN_TENSORS_KEY
+from bodega.protocol.run.manifest import Aggregation, Encoding
 from bodega.protocol.tensors import (
     decode_tensors,
     describe_tensors,

@@ -5,8 +5,8 @@ import asyncio
 import numpy as np
 import pytest
 
+from bodega.protocol.records.tags import decode_tags
 from bodega.protocol.shard_messages import ClaimTags
-from bodega.protocol.tags import decode_tags
 from bodega.simulation.deterministic.processes import compute_simulated_tags
 from tests.client.simulated import LEASE_SECONDS, create_texts, simulate
 

@@ -8,8 +8,8 @@ import pytest
 from bodega.client.pipeline.done_sweep import DoneSweep
 from bodega.index.manifest import IndexKind
 from bodega.index.page_cache import ResidencySampler
+from bodega.protocol.records.tags import decode_tags
 from bodega.protocol.shard_messages import ClaimTags, RegisterTags
-from bodega.protocol.tags import decode_tags
 from bodega.protocol.topology import format_shard_group
 from bodega.runtime.scheduler import Scheduler
 from tests.client.simulated import create_texts, simulate

@@ -8,8 +8,8 @@ import pytest
 
 from bodega import InputError
 from bodega.client.pipeline.backlog import Backlog
+from bodega.protocol.records.tags import TAG_BYTES
 from bodega.protocol.shard_messages import ClaimTags, RegisterTags, TagState
-from bodega.protocol.tags import TAG_BYTES
 from tests.client.simulated import LEASE_SECONDS, MemoryCorpus, create_texts, simulate
 
 TEXTS = create_texts(200)

@@ -11,14 +11,14 @@ import pytest
 from bodega.aggregation.anchor_writer import AnchorWriter
 from bodega.client.models import anchor_cache, anchor_file, model_copy, spool
 from bodega.client.models.anchor_cache import AnchorCache
-from bodega.protocol import slices
-from bodega.protocol.anchors import MAX_STEP_COUNT
 from bodega.protocol.errors import InputError
-from bodega.protocol.features import DIFFERENCE_DOWNLOADS, ROTATED_UPLOADS
 from bodega.protocol.ledger_messages import EnableFeature, GetModelVersion, ListModelVersions
 from bodega.protocol.limits import DOWNLOAD_TIMEOUT_SECONDS
-from bodega.protocol.manifest import Aggregation
-from bodega.protocol.store_messages import BlobChunk, ReadChunk
+from bodega.protocol.model import slices
+from bodega.protocol.model.anchors import MAX_STEP_COUNT
+from bodega.protocol.run.features import DIFFERENCE_DOWNLOADS, ROTATED_UPLOADS
+from bodega.protocol.run.manifest import Aggregation
+from bodega.protocol.stores.store_messages import BlobChunk, ReadChunk
 from bodega.protocol.tensors import encode_tensors, get_dtype, view_tensors
 from bodega.simulation.deterministic import cluster
 from bodega.simulation.history.mean_model import replay_mean

@@ -13,10 +13,10 @@ from bodega.client.models import anchor_file, anchor_slices, disk_space, model, 
 from bodega.client.models.anchor_cache import AnchorCache
 from bodega.codec.deltas import has_large_outliers
 from bodega.codec.rotation import sum_squares
-from bodega.protocol.anchors import MAX_STEP_COUNT
 from bodega.protocol.errors import InputError
-from bodega.protocol.features import ROTATED_UPLOADS
 from bodega.protocol.ledger_messages import EnableFeature
+from bodega.protocol.model.anchors import MAX_STEP_COUNT
+from bodega.protocol.run.features import ROTATED_UPLOADS
 from bodega.protocol.tensors import view_tensors
 from tests.client.simulated import create_texts
 from tests.client.test_difference_downloads import (  # noqa: F401

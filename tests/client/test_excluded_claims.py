@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from bodega.protocol.errors import RequestRefusedError
-from bodega.protocol.exclusion_messages import ExcludeTags
+from bodega.protocol.records.exclusion_messages import ExcludeTags
 from bodega.protocol.shard_messages import TagState
 from bodega.shard.exclusion_requests import ExclusionHandler
 from bodega.simulation.deterministic.exclusions import start_excluder

@@ -12,7 +12,7 @@ from bodega.client.models.file_pool import ModelFilePool
 from bodega.client.pipeline import key_index
 from bodega.client.pipeline.record_queue import BLOCK_ENTRY_COUNT, ENTRY_DTYPE, BlockStore, RecordQueue
 from bodega.protocol.ledger_messages import AcceptUpdate
-from bodega.protocol.manifest import Aggregation
+from bodega.protocol.run.manifest import Aggregation
 from tests.client.simulated import create_texts, simulate
 
 

@@ -11,7 +11,7 @@ import pytest
 from bodega.client.pipeline import indexed_queues, key_index
 from bodega.client.pipeline.indexed_queues import IndexedQueues
 from bodega.client.pipeline.record_queue import BlockStore
-from bodega.protocol.tags import compute_fingerprints
+from bodega.protocol.records.tags import compute_fingerprints
 from tests.client.test_units import create_random_entries
 
 

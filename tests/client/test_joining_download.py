@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 
 from bodega.client.models import anchor_cache, model_copy
-from bodega.protocol import slices
 from bodega.protocol.ledger_messages import GetModelVersion
-from bodega.protocol.manifest import Aggregation
+from bodega.protocol.model import slices
+from bodega.protocol.run.manifest import Aggregation
 from bodega.protocol.tensors import encode_tensors
 from bodega.simulation.deterministic import cluster
 from bodega.transport.bulk import channels

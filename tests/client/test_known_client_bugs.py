@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 import bodega
-from bodega.protocol.model_metadata import (
+from bodega.protocol.model.model_metadata import (
     ADAPTER_CONFIG_KEY,
     ADAPTER_LAYOUT_KEY,
     BUFFER_NAMES_KEY,

@@ -10,7 +10,7 @@ from bodega.client.session import Session
 from bodega.client.training.work import round_work
 from bodega.protocol.errors import InputError, NotFoundError
 from bodega.protocol.ledger_messages import ListUpdates
-from bodega.protocol.manifest import Aggregation
+from bodega.protocol.run.manifest import Aggregation
 from tests.client.simulated import create_texts, simulate
 
 

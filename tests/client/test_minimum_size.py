@@ -7,7 +7,7 @@ import random
 import pytest
 
 from bodega.client.pipeline.minimum_size import balance_task_size
-from bodega.protocol.steering_messages import SetPaused
+from bodega.protocol.run.steering_messages import SetPaused
 from bodega.runtime.tasks import cancel_tasks
 from tests.client.simulated import LEASE_SECONDS, MemoryCorpus, create_texts, simulate
 

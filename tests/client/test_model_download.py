@@ -10,7 +10,7 @@ import bodega
 from bodega.client.fake_trainer import FAKE_TENSOR_NAME
 from bodega.client.models.model_copy import MAX_COPIED_BYTES
 from bodega.cluster.model import fetch_model
-from bodega.protocol.manifest import TagScheme
+from bodega.protocol.run.manifest import TagScheme
 from bodega.protocol.tensors import get_dtype
 from tests.cluster.commands import run_command
 

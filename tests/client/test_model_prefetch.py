@@ -8,7 +8,7 @@ from bodega.client.fake_trainer import FAKE_TENSOR_NAME
 from bodega.client.session import Session
 from bodega.client.training.update_encoding import WeightChange
 from bodega.protocol.ledger_messages import GetModelVersion, ReportTask
-from bodega.protocol.manifest import Aggregation
+from bodega.protocol.run.manifest import Aggregation
 from bodega.simulation.deterministic.cluster import ClusterShape
 from bodega.simulation.deterministic.network import NetworkConditions
 from bodega.simulation.deterministic.processes import ClientProfile

@@ -6,8 +6,8 @@ import contextlib
 import pytest
 
 from bodega.protocol.ledger_messages import CloseSession
+from bodega.protocol.records.tags import TAG_BYTES
 from bodega.protocol.shard_messages import ClaimTags, RegisterTags
-from bodega.protocol.tags import TAG_BYTES
 from tests.client.simulated import create_texts, simulate
 
 SHARED_TEXTS = create_texts(3000, "shared")

@@ -9,8 +9,8 @@ import pytest
 from bodega.client.fake_training import run_fake_training
 from bodega.protocol.gateway_messages import WatchRecords
 from bodega.protocol.ledger_messages import AcceptUpdate
+from bodega.protocol.records.tags import compute_shards, decode_tags
 from bodega.protocol.shard_messages import ClaimTags, RegisterTags, TagState
-from bodega.protocol.tags import compute_shards, decode_tags
 from bodega.simulation.deterministic.processes import compute_simulated_tags
 from bodega.transport.call_times import ENCODED_TIMES
 from bodega.transport.framing import HEADER, FrameKind

@@ -13,11 +13,11 @@ from bodega.client.training.update_encoding import WeightChange, encode_change
 from bodega.codec import differences
 from bodega.codec.deltas import decode_delta, encode_delta
 from bodega.ledger.leader.submissions import Submissions
-from bodega.protocol.encodings import MIN_ENCODED_ELEMENTS
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import ModelVersion
-from bodega.protocol.manifest import Aggregation, Encoding
-from bodega.protocol.quantization import dequantize_blocks
+from bodega.protocol.model.encodings import MIN_ENCODED_ELEMENTS
+from bodega.protocol.model.quantization import dequantize_blocks
+from bodega.protocol.run.manifest import Aggregation, Encoding
 from bodega.protocol.tensors import (
     encode_tensors,
     parse_header,

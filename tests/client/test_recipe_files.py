@@ -17,8 +17,8 @@ from bodega.client.recipe import (
     find_pinned_recipe,
 )
 from bodega.client.sources.source import iter_texts
-from bodega.protocol.enrollment_messages import RunDescription
-from bodega.protocol.model_metadata import RECIPE_KEY, encode_compressed
+from bodega.protocol.access.enrollment_messages import RunDescription
+from bodega.protocol.model.model_metadata import RECIPE_KEY, encode_compressed
 from tests.cluster.commands import run_command
 
 RECIPE = {"model": {"name": "owner/model"}, "optimizer": {"learning_rate": 0.001}}

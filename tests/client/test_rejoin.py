@@ -8,8 +8,8 @@ import pytest
 
 from bodega.client.pipeline import engine, record_states
 from bodega.protocol.identity import Peer, Role
+from bodega.protocol.records.tags import TAG_BYTES
 from bodega.protocol.shard_messages import ClaimTags, RegisterTags
-from bodega.protocol.tags import TAG_BYTES
 from bodega.runtime.checked_file import encode_checked_value, read_checked_file
 from tests.client.simulated import MemoryCorpus, create_texts, simulate
 from tests.simulation.test_restore import copy_servers, restore_servers

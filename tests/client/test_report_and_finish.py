@@ -12,8 +12,8 @@ from bodega.cluster.report import build_run_report
 from bodega.cluster.run_control import finish_run
 from bodega.ledger import statements
 from bodega.protocol.errors import InputError
-from bodega.protocol.statement_messages import SKETCH_VALUE_COUNT, GetAccounts, StateCounts, Statement
-from bodega.protocol.steering_messages import SetPaused
+from bodega.protocol.records.statement_messages import SKETCH_VALUE_COUNT, GetAccounts, StateCounts, Statement
+from bodega.protocol.run.steering_messages import SetPaused
 from tests.client.simulated import create_texts, simulate
 
 

@@ -12,10 +12,10 @@ from bodega.client.training.rotated_delta import RotatedDelta
 from bodega.codec.deltas import rotate_delta
 from bodega.codec.rotation import decode_blocks, encode_blocks
 from bodega.protocol.errors import InputError
-from bodega.protocol.features import ROTATED_UPLOADS
 from bodega.protocol.ledger_messages import EnableFeature
-from bodega.protocol.manifest import Aggregation
-from bodega.protocol.rotated_blocks import compute_tensor_start
+from bodega.protocol.model.rotated_blocks import compute_tensor_start
+from bodega.protocol.run.features import ROTATED_UPLOADS
+from bodega.protocol.run.manifest import Aggregation
 from bodega.protocol.tensors import encode_tensors, view_update
 from bodega.simulation.deterministic import cluster
 from tests.client.simulated import LEASE_SECONDS, create_texts, simulate

@@ -16,10 +16,10 @@ from bodega.codec.deltas import decode_delta, rotate_delta
 from bodega.codec.sampling import list_sampled_indexes
 from bodega.ledger.weights.sampling_rule import SamplingRule
 from bodega.protocol.errors import InputError, SampleRefusedError
-from bodega.protocol.features import ROTATED_UPLOADS, SAMPLED_UPLOADS
 from bodega.protocol.ledger_messages import AssignSampling, EnableFeature, GetModelVersion, ListUpdates
-from bodega.protocol.manifest import Aggregation
-from bodega.protocol.sampled_blocks import Sampling
+from bodega.protocol.model.sampled_blocks import Sampling
+from bodega.protocol.run.features import ROTATED_UPLOADS, SAMPLED_UPLOADS
+from bodega.protocol.run.manifest import Aggregation
 from bodega.protocol.tensors import encode_tensors, parse_header
 from bodega.simulation.deterministic import cluster
 from bodega.simulation.history.mean_model import replay_mean

@@ -6,7 +6,7 @@ import pytest
 
 import bodega
 from bodega.client.opening import load_credentials
-from bodega.protocol.manifest import IDENTITY_VERSION
+from bodega.protocol.run.manifest import IDENTITY_VERSION
 from tests.cluster.commands import run_command
 
 

@@ -7,11 +7,11 @@ import pytest
 
 from bodega.client.connection.directives import DirectiveFollower
 from bodega.client.training.metrics import TaskMetrics
-from bodega.protocol.curves import GetCurves
 from bodega.protocol.errors import InputError
+from bodega.protocol.run.curves import GetCurves
+from bodega.protocol.run.steering import Schedule
+from bodega.protocol.run.steering_messages import SetPaused, SetSchedule
 from bodega.protocol.shard_messages import ClaimTags
-from bodega.protocol.steering import Schedule
-from bodega.protocol.steering_messages import SetPaused, SetSchedule
 from tests.client.simulated import create_texts, simulate
 
 

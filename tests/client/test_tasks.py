@@ -9,8 +9,8 @@ from bodega import InputError
 from bodega.client.fake_trainer import FAKE_TENSOR_NAME
 from bodega.protocol.ledger_messages import AcceptUpdate
 from bodega.protocol.shard_messages import TagState
-from bodega.protocol.store_messages import ReadChunk
-from bodega.protocol.upload_messages import UploadChunk
+from bodega.protocol.stores.store_messages import ReadChunk
+from bodega.protocol.stores.upload_messages import UploadChunk
 from tests.client.simulated import MemoryCorpus, create_texts, simulate
 
 TEXTS = create_texts(100)

@@ -9,7 +9,7 @@ from bodega.client.training.tensor_rotation import rotate_tensors
 from bodega.codec.deltas import rotate_delta
 from bodega.codec.sampling import list_sampled_indexes, sample_blocks
 from bodega.protocol.ledger_messages import ModelVersion
-from bodega.protocol.sampled_blocks import UNSAMPLED, Sampling
+from bodega.protocol.model.sampled_blocks import UNSAMPLED, Sampling
 from bodega.protocol.tensors import encode_tensors, get_dtype
 from bodega.runtime import parallel
 

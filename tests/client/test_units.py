@@ -16,8 +16,8 @@ from bodega.client.pipeline.backlog import create_entries, split_by_shard
 from bodega.client.pipeline.offset_filter import OffsetFilter
 from bodega.client.pipeline.record_queue import BlockStore, RecordQueue
 from bodega.client.state_directory import lock_state_directory
-from bodega.protocol.offset_ranges import encode_offset_ranges
-from bodega.protocol.tags import compute_shards
+from bodega.protocol.records.offset_ranges import encode_offset_ranges
+from bodega.protocol.records.tags import compute_shards
 
 
 def create_random_entries(count, first_record_index=0):

@@ -10,7 +10,7 @@ from bodega.cluster.backup.repository import BackupRepository
 from bodega.gateway.chunk_cache import ChunkCache
 from bodega.protocol.blobs import BlobKind
 from bodega.protocol.limits import DOWNLOAD_TIMEOUT_SECONDS
-from bodega.protocol.manifest import Aggregation
+from bodega.protocol.run.manifest import Aggregation
 from bodega.runtime.tasks import run_blocking
 from bodega.transport import tensors, version_reader
 from bodega.transport.chunk_window import ChunkWindow

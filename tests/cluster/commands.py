@@ -16,7 +16,7 @@ from bodega.client.fake_training import run_fake_training
 from bodega.cluster.health.status import fetch_status
 from bodega.cluster.model import fetch_model
 from bodega.cluster.temporary_ledger import run_ledger_if_stopped
-from bodega.protocol.run_settings import ChangeRunSettings
+from bodega.protocol.run.run_settings import ChangeRunSettings
 
 BODEGA_COMMAND = [sys.executable, "-m", "bodega"]
 

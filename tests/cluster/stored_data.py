@@ -16,7 +16,7 @@ from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.launcher import launch_cluster, stop_cluster
 from bodega.node.parameter_record import RECORD_FILE_NAME
 from bodega.node.supervisor import update_node_config
-from bodega.protocol.manifest import Normalization, RunManifest, TagScheme
+from bodega.protocol.run.manifest import Normalization, RunManifest, TagScheme
 from bodega.runtime.config_file import read_config_file, write_config_file
 from bodega.tagging.keys import create_tag_manifest
 from tests.cluster.commands import check_model, create_client, train_texts

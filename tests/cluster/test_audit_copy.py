@@ -18,10 +18,10 @@ from bodega.cluster.launcher import stop_cluster
 from bodega.cluster.operations.nodes import remove_nodes, replace_node
 from bodega.cluster.operations.recovery import plan_forced_recovery
 from bodega.node.supervisor import _is_alive
-from bodega.protocol.backup_messages import ReadLedgerCut
 from bodega.protocol.errors import RequestRefusedError, RetryableError
 from bodega.protocol.ledger_messages import RevokeMember, SetTopology
 from bodega.protocol.process_messages import GetTopology
+from bodega.protocol.run.backup_messages import ReadLedgerCut
 from bodega.protocol.topology import LEDGER_GROUP
 from bodega.runtime.disk import Disk
 from tests.cluster.commands import check_model, run_command, train_texts, wait_until

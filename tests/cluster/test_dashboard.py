@@ -19,12 +19,12 @@ from bodega.cluster.dashboard import server, takeovers
 from bodega.cluster.launcher import stop_cluster
 from bodega.ledger.curves import MAX_POINT_COUNT
 from bodega.node.supervisor import terminate_pids
-from bodega.protocol.curves import CurveHistory, CurvePoint
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import OpenSession
-from bodega.protocol.manifest import WorkUnit
+from bodega.protocol.records.takeover_messages import TakeoverCounts
+from bodega.protocol.run.curves import CurveHistory, CurvePoint
+from bodega.protocol.run.manifest import WorkUnit
 from bodega.protocol.shard_messages import ClaimTags
-from bodega.protocol.takeover_messages import TakeoverCounts
 from bodega.transport.member_router import MemberRouter
 from bodega.transport.router import Router
 from bodega.transport.tls import create_runtime, split_address

@@ -15,7 +15,7 @@ from bodega.node.parameter_record import (
     read_record,
 )
 from bodega.node.supervisor import stop_nodes
-from bodega.protocol.run_settings import LIMIT_SECTIONS
+from bodega.protocol.run.run_settings import LIMIT_SECTIONS
 from tests.cluster.commands import (
     check_model,
     get_status,

@@ -16,8 +16,8 @@ from bodega.client.fake_trainer import create_fake_model
 from bodega.cluster.access import invitations
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.launcher import stop_cluster
-from bodega.protocol.enrollment_messages import CertifyMember, DescribeRun, EnrollMember
-from bodega.protocol.enrollment_token import decode_token, encode_token
+from bodega.protocol.access.enrollment_messages import CertifyMember, DescribeRun, EnrollMember
+from bodega.protocol.access.enrollment_token import decode_token, encode_token
 from bodega.protocol.errors import AccessDeniedError, OutcomeUnknownError, TagKeyMismatchError
 from bodega.protocol.identity import Peer, Role, TlsIdentity
 from bodega.protocol.ledger_messages import OpenSession

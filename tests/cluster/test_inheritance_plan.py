@@ -9,10 +9,10 @@ from bodega.cluster.handover.inheritance import BackupContent, list_resumption_l
 from bodega.cluster.handover.old_runs import RunState
 from bodega.cluster.handover.seal import Seal
 from bodega.ledger.live_state import LiveState
-from bodega.protocol.backup_messages import BackupRecord
-from bodega.protocol.exclusions import ExclusionPolicy, MemberExclusions
 from bodega.protocol.history import HistoryMark
-from bodega.protocol.tags import TAG_BYTES
+from bodega.protocol.records.exclusions import ExclusionPolicy, MemberExclusions
+from bodega.protocol.records.tags import TAG_BYTES
+from bodega.protocol.run.backup_messages import BackupRecord
 
 EMPTY_SEAL = Seal()
 

@@ -19,7 +19,7 @@ from bodega.cluster.planning.ports import reserve_port_range
 from bodega.protocol.config import Credentials, NodeConfig
 from bodega.protocol.identity import get_registrant_value
 from bodega.protocol.limits import MAX_MEMBER_COUNT
-from bodega.protocol.manifest import EXACT_IDENTITY_VERSION, Aggregation
+from bodega.protocol.run.manifest import EXACT_IDENTITY_VERSION, Aggregation
 from bodega.runtime.config_file import read_config_file, write_config_file
 from bodega.tagging.keys import check_tag_key
 from tests.cluster.commands import run_command

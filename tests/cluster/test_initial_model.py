@@ -18,10 +18,10 @@ from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.model import fetch_model
 from bodega.cluster.planning.initial_model import load_initial_model
 from bodega.migrations.cluster.initial_version import check_initial_copies, check_initial_version
-from bodega.protocol.aggregator_messages import FoldSlice
 from bodega.protocol.errors import InputError
-from bodega.protocol.model_metadata import BUFFER_NAMES_KEY, TRAINABLE_COUNT_KEY
-from bodega.protocol.slices import MIN_SLICE_BYTES
+from bodega.protocol.model.aggregator_messages import FoldSlice
+from bodega.protocol.model.model_metadata import BUFFER_NAMES_KEY, TRAINABLE_COUNT_KEY
+from bodega.protocol.model.slices import MIN_SLICE_BYTES
 from bodega.protocol.tensors import encode_tensors
 from bodega.transport.service import INITIAL_MODEL_FILE_NAME
 from tests.store.store_cluster import run_scenario

@@ -7,7 +7,7 @@ import safetensors.numpy
 from bodega.cluster.planning.initial_model import load_initial_model
 from bodega.protocol.errors import InputError
 from bodega.protocol.limits import MAX_MODEL_BYTES
-from bodega.protocol.manifest import TensorSpec
+from bodega.protocol.run.manifest import TensorSpec
 from bodega.protocol.tensors import encode_header
 
 TENSORS = {"a": np.arange(3, dtype=np.float16), "b": np.ones((2, 2), np.float32), "c": np.array([7])}

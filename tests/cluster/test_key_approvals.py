@@ -11,9 +11,9 @@ from bodega.client.opening import load_credentials
 from bodega.cluster.access.key_approvals import replace_key_settings
 from bodega.cluster.access.key_usage import read_key_node_config, read_limits
 from bodega.cluster.directory import ClusterDirectory
-from bodega.protocol.access_messages import RenewCertificate
+from bodega.protocol.access.access_messages import RenewCertificate
+from bodega.protocol.access.key_messages import EvaluateElements, GetRemainingQuota
 from bodega.protocol.errors import InputError, RequestRefusedError
-from bodega.protocol.key_messages import EvaluateElements, GetRemainingQuota
 from bodega.runtime.config_file import write_config_file
 from bodega.tagging.approvals import Approval, Approvals, parse_fingerprints, write_approvals
 from bodega.transport import certificates

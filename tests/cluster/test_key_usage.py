@@ -17,9 +17,9 @@ from bodega.cluster.operations.nodes import replace_node
 from bodega.cluster.planning.ports import reserve_port_range
 from bodega.node import layout
 from bodega.node.server import ServerProcess
+from bodega.protocol.access.key_messages import GetRemainingQuota
 from bodega.protocol.errors import InputError
 from bodega.protocol.identity import Peer, Role
-from bodega.protocol.key_messages import GetRemainingQuota
 from bodega.runtime.config_file import write_config_file
 from bodega.runtime.disk import Disk
 from bodega.runtime.environment import Runtime

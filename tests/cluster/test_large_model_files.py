@@ -11,9 +11,9 @@ from bodega.client.models.model_files import map_file
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.planning.initial_model import load_initial_model
 from bodega.codec.trimmed_norm import estimate_trimmed_norm
-from bodega.protocol import buffers
 from bodega.protocol.digests import hash_blob
-from bodega.protocol.manifest import TensorSpec
+from bodega.protocol.run.manifest import TensorSpec
+from bodega.protocol.stores import buffers
 from bodega.protocol.tensors import encode_header
 
 

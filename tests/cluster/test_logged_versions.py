@@ -8,7 +8,7 @@ from safetensors.numpy import load_file, save_file
 
 from bodega.cluster.launcher import stop_cluster
 from bodega.protocol.ledger_messages import GetModelVersion
-from bodega.protocol.slices import MIN_SLICE_BYTES
+from bodega.protocol.model.slices import MIN_SLICE_BYTES
 from tests.cluster.backups import back_up_cluster, create_texts, export_keys
 from tests.cluster.commands import create_client, run_command
 from tests.cluster.test_backup_restore import restore_backup  # noqa: F401

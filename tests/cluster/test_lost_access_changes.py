@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.launcher import stop_cluster
 from bodega.node.supervisor import update_node_config
-from bodega.protocol.access_messages import AccessRecords, OperatorRecord
+from bodega.protocol.access.access_messages import AccessRecords, OperatorRecord
 from bodega.protocol.identity import Role
 from tests.cluster.commands import get_status, run_command
 from tests.cluster.test_operators import read_json, read_refusal

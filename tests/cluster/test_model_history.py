@@ -9,7 +9,7 @@ import pytest
 from safetensors.numpy import load_file, save_file
 
 from bodega.protocol.errors import InputError
-from bodega.protocol.slices import MIN_SLICE_BYTES
+from bodega.protocol.model.slices import MIN_SLICE_BYTES
 from tests.cluster.commands import create_client, run_command
 
 

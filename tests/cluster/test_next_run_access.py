@@ -9,9 +9,9 @@ from bodega.client.enrollment import refresh_credentials
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.launcher import launch_cluster, stop_cluster
 from bodega.node import layout
+from bodega.protocol.access.key_messages import EvaluateElements
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import AccessDeniedError, OutcomeUnknownError, TagKeyMismatchError
-from bodega.protocol.key_messages import EvaluateElements
 from bodega.protocol.ledger_messages import WatchControlState
 from bodega.protocol.shard_messages import LookUpTags
 from bodega.protocol.topology import LEDGER_GROUP, ProcessRole

@@ -5,9 +5,9 @@ import pytest
 from safetensors.numpy import save_file
 
 from bodega.cluster.exclusions.initial_quotas import write_initial_policies
-from bodega.protocol.exclusions import ExclusionPolicy
-from bodega.protocol.manifest import IDENTITY_VERSION
-from bodega.protocol.model_metadata import RECIPE_KEY, encode_compressed
+from bodega.protocol.model.model_metadata import RECIPE_KEY, encode_compressed
+from bodega.protocol.records.exclusions import ExclusionPolicy
+from bodega.protocol.run.manifest import IDENTITY_VERSION
 from tests.client.test_recipe_files import RECIPE
 from tests.cluster.commands import run_command
 

@@ -7,7 +7,7 @@ import pytest
 from safetensors.numpy import save_file
 
 from bodega.protocol.ledger_messages import SetNormLimits
-from bodega.protocol.outliers import NormLimits
+from bodega.protocol.model.outliers import NormLimits
 from tests.cluster.commands import run_command
 from tests.cluster.test_next_run_settings import call_new_ledger
 

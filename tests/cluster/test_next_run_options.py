@@ -7,7 +7,7 @@ from safetensors.numpy import save_file
 
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
-from bodega.protocol.encodings import get_upload_option
+from bodega.protocol.model.encodings import get_upload_option
 from tests.cluster.commands import run_command
 
 

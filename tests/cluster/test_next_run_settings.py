@@ -18,21 +18,21 @@ from bodega.cluster.planning.plan import OPERATOR
 from bodega.cluster.planning.ports import reserve_port_range
 from bodega.node import layout
 from bodega.node.supervisor import stop_nodes
-from bodega.protocol.access_messages import (
+from bodega.protocol.access.access_messages import (
     AccessRecords,
     GetAccessRecords,
     MergeAccessRecords,
     OperatorRecord,
     TokenRecord,
 )
+from bodega.protocol.access.enrollment_messages import CertifyMember, EnrollMember
+from bodega.protocol.access.member_messages import ListMemberNames
 from bodega.protocol.config import NodeConfig
-from bodega.protocol.encodings import get_download_option
-from bodega.protocol.enrollment_messages import CertifyMember, EnrollMember
 from bodega.protocol.errors import AccessDeniedError, InputError, RequestRefusedError
-from bodega.protocol.features import DIFFERENCE_DOWNLOADS
 from bodega.protocol.identity import Peer, Role
-from bodega.protocol.member_messages import ListMemberNames
-from bodega.protocol.run_settings import ChangeRunSettings, check_member_quota
+from bodega.protocol.model.encodings import get_download_option
+from bodega.protocol.run.features import DIFFERENCE_DOWNLOADS
+from bodega.protocol.run.run_settings import ChangeRunSettings, check_member_quota
 from bodega.protocol.topology import ProcessRole
 from bodega.runtime.config_file import read_config_file, write_config_file
 from bodega.transport.certificates import encode_public_key, generate_key

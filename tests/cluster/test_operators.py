@@ -17,13 +17,13 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.launcher import launch_cluster, stop_cluster
 from bodega.node.supervisor import update_node_config
-from bodega.protocol.access_messages import CertifyNewKey, IssueCertificate, RenewCertificate
-from bodega.protocol.bulk_messages import IssueBulkTicket
+from bodega.protocol.access.access_messages import CertifyNewKey, IssueCertificate, RenewCertificate
 from bodega.protocol.errors import AccessDeniedError, BodegaError, InputError, OutcomeUnknownError
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.process_messages import GetProcessStatus, GetTopology
 from bodega.protocol.revocations import is_key_revoked
-from bodega.protocol.store_messages import ReadChunk
+from bodega.protocol.stores.bulk_messages import IssueBulkTicket
+from bodega.protocol.stores.store_messages import ReadChunk
 from bodega.transport.certificates import (
     encode_private_key,
     generate_key,

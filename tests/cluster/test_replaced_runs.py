@@ -19,8 +19,8 @@ from bodega.cluster.exclusions.snapshot import count_tags, merge_exclusions
 from bodega.cluster.handover import old_runs
 from bodega.node.layout import get_group_directory
 from bodega.protocol.errors import InputError, OutcomeUnknownError
-from bodega.protocol.exclusions import MemberExclusions
 from bodega.protocol.ledger_messages import AcceptedUpdate
+from bodega.protocol.records.exclusions import MemberExclusions
 from bodega.protocol.topology import LEDGER_GROUP
 from bodega.raft.storage import ReplicaDirectory
 from bodega.runtime.disk import Disk

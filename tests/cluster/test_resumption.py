@@ -9,8 +9,8 @@ import pytest
 from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.launcher import launch_cluster
-from bodega.protocol.backup_messages import BackupRecord, ChangeBackupRecord
-from bodega.protocol.exclusion_messages import SuspendExclusions
+from bodega.protocol.records.exclusion_messages import SuspendExclusions
+from bodega.protocol.run.backup_messages import BackupRecord, ChangeBackupRecord
 from tests.cluster import test_replaced_runs
 from tests.cluster.backups import back_up_cluster
 from tests.cluster.commands import get_status, run_command

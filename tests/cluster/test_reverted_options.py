@@ -1,6 +1,6 @@
 """`restore` lists the limits, settings and features that were changed after its restore point."""
 
-from bodega.protocol.manifest import Aggregation
+from bodega.protocol.run.manifest import Aggregation
 from tests.cluster.commands import run_command
 
 CHANGES = [

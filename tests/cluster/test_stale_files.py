@@ -17,7 +17,7 @@ from bodega.cluster.health.update_reports import iter_update_reports
 from bodega.cluster.planning.plan import OPERATOR
 from bodega.cluster.upgrades.finalization import finalize_upgrade
 from bodega.node import layout
-from bodega.protocol.access_messages import (
+from bodega.protocol.access.access_messages import (
     AccessRecords,
     ClusterDescription,
     DescribeCluster,
@@ -35,7 +35,7 @@ from bodega.protocol.revocations import (
     find_current_key,
     list_past_key_ids,
 )
-from bodega.protocol.run_settings import get_initial_settings
+from bodega.protocol.run.run_settings import get_initial_settings
 from bodega.protocol.versions import LATEST_CLUSTER_VERSION
 from bodega.raft.settings import MAX_COMMAND_BYTES
 from bodega.runtime.config_file import read_config_file, write_config_file

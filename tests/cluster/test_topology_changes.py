@@ -12,7 +12,7 @@ from bodega.node import layout
 from bodega.node.supervisor import list_started_processes, terminate_node_processes
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import RequestRefusedError
-from bodega.protocol.store_messages import ReadBlobs
+from bodega.protocol.stores.store_messages import ReadBlobs
 from bodega.runtime.config_file import read_config_file
 from bodega.runtime.volatile_memory import PAGE_BYTES, open_page
 from bodega.transport.router import Router

@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 
 from bodega.codec import differences
-from bodega.protocol.features import SAMPLED_UPLOADS
-from bodega.protocol.manifest import TensorSpec
-from bodega.protocol.model_metadata import BUFFER_NAMES_KEY
+from bodega.protocol.model.model_metadata import BUFFER_NAMES_KEY
+from bodega.protocol.run.features import SAMPLED_UPLOADS
+from bodega.protocol.run.manifest import TensorSpec
 from bodega.protocol.tensors import get_dtype
 
 DTYPE_NAMES = ["F32", "BF16", "F16"]

@@ -8,7 +8,7 @@ import pytest
 from bodega.codec.deltas import rotate_delta, rotate_deltas
 from bodega.codec.rotation import decode_blocks, encode_blocks, round_values
 from bodega.protocol.errors import InvariantError
-from bodega.protocol.rotated_blocks import MAX_SCALE, ROTATED_DTYPES, compute_rotated_norm
+from bodega.protocol.model.rotated_blocks import MAX_SCALE, ROTATED_DTYPES, compute_rotated_norm
 from bodega.protocol.tensors import get_dtype
 
 SEED = b"seed"

@@ -10,9 +10,9 @@ import pytest
 from bodega.codec.deltas import decode_delta, rotate_delta
 from bodega.codec.sampling import add_rotated_range, list_sampled_indexes, sample_blocks, sample_update
 from bodega.protocol.errors import InputError
-from bodega.protocol.quantization import QuantizedRange
-from bodega.protocol.rotated_blocks import MAX_SCALE, compute_rotated_norm
-from bodega.protocol.sampled_blocks import SAMPLE_DIVISORS, Sampling
+from bodega.protocol.model.quantization import QuantizedRange
+from bodega.protocol.model.rotated_blocks import MAX_SCALE, compute_rotated_norm
+from bodega.protocol.model.sampled_blocks import SAMPLE_DIVISORS, Sampling
 from bodega.protocol.tensors import (
     UpdateRules,
     UpdateValidator,

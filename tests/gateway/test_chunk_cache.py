@@ -7,7 +7,7 @@ import pytest
 from bodega.gateway import chunk_cache
 from bodega.protocol.errors import AccessDeniedError
 from bodega.protocol.ledger_messages import GetModelVersion
-from bodega.protocol.store_messages import ReadChunk
+from bodega.protocol.stores.store_messages import ReadChunk
 from bodega.transport.tensors import download_model
 from tests.simulation.test_store_scenarios import SHAPE, check_scenario
 

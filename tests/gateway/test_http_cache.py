@@ -17,13 +17,13 @@ from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.launcher import launch_cluster, stop_cluster
 from bodega.cluster.planning.ports import reserve_port_range
 from bodega.node.http import serve_application
-from bodega.protocol.cache_messages import STORE_HEADER, GetCacheKeys
 from bodega.protocol.digests import hash_blob
 from bodega.protocol.errors import AccessDeniedError
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.ledger_messages import GetModelVersion
 from bodega.protocol.process_messages import GetProcessStatus
-from bodega.protocol.store_messages import BlobChunk
+from bodega.protocol.stores.cache_messages import STORE_HEADER, GetCacheKeys
+from bodega.protocol.stores.store_messages import BlobChunk
 from bodega.protocol.tensors import encode_tensors
 from bodega.transport import cache_reader
 from bodega.transport.blobs import download_blob

@@ -14,7 +14,7 @@ from bodega.protocol.errors import InputError, OutcomeUnknownError, RequestRefus
 from bodega.protocol.gateway_messages import WatchRecords
 from bodega.protocol.health_messages import Ping
 from bodega.protocol.shard_messages import ClaimTags, LookUpTags
-from bodega.protocol.store_messages import ReadChunk
+from bodega.protocol.stores.store_messages import ReadChunk
 from bodega.protocol.topology import ProcessRole
 from bodega.simulation.deterministic.network import Endpoint
 from bodega.transport import server as server_module

@@ -14,8 +14,8 @@ from bodega.gateway.leaders import LeaderTable
 from bodega.gateway.notices import Notices
 from bodega.protocol.gateway_messages import GroupEvents, ShardEvents, WatchRecords
 from bodega.protocol.identity import Peer, Role
+from bodega.protocol.records.tags import SHARING_HINT_DTYPE
 from bodega.protocol.shard_messages import FreedTagPage
-from bodega.protocol.tags import SHARING_HINT_DTYPE
 from bodega.runtime.tasks import cancel_tasks
 from tests.gateway.test_queues import run_in_virtual_time
 

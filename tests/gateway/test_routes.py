@@ -5,7 +5,7 @@ import asyncio
 import msgspec
 import pytest
 
-from bodega.protocol.enrollment_messages import DescribeRun
+from bodega.protocol.access.enrollment_messages import DescribeRun
 from bodega.protocol.errors import UnreachableError
 from bodega.protocol.health_messages import Defect, Ping
 from bodega.protocol.topology import ProcessRole

@@ -5,13 +5,13 @@ import asyncio
 import pytest
 
 from bodega.protocol.blobs import BlobLocation
-from bodega.protocol.bulk_messages import BulkTarget
 from bodega.protocol.errors import OutcomeUnknownError
 from bodega.protocol.health_messages import Ping
 from bodega.protocol.identity import Role
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.shard_messages import RegisterTags
-from bodega.protocol.store_messages import BlobChunk, ReadChunk, ReadChunks
+from bodega.protocol.stores.bulk_messages import BulkTarget
+from bodega.protocol.stores.store_messages import BlobChunk, ReadChunk, ReadChunks
 from bodega.protocol.topology import ProcessRole
 from bodega.simulation.deterministic.network import Endpoint
 from bodega.store.reads import _join_parts

@@ -14,7 +14,7 @@ from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.cluster.launcher import launch_cluster, stop_cluster
 from bodega.cluster.model import fetch_model
 from bodega.protocol.ledger_messages import CloseSession
-from bodega.protocol.manifest import Aggregation
+from bodega.protocol.run.manifest import Aggregation
 from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import create_runtime
 from tests.cluster.commands import wait_until

@@ -22,7 +22,7 @@ from bodega.cluster.planning.initial_model import load_initial_model
 from bodega.integrations.model import adapters, fingerprint, initial_model
 from bodega.integrations.model.model_tensors import convert_to_array, list_tensors, list_wrapped_tensors
 from bodega.integrations.pytorch import load_weights, save_initial_model, submit_weights
-from bodega.protocol.model_metadata import AdapterLayout
+from bodega.protocol.model.model_metadata import AdapterLayout
 
 SIZES = {
     "vocab_size": 8,

@@ -19,8 +19,8 @@ from bodega.client.opening import load_credentials
 from bodega.cluster.model import fetch_model
 from bodega.codec.sampling import list_sampled_indexes
 from bodega.protocol.identity import Peer, Role
-from bodega.protocol.manifest import Aggregation, Normalization
-from bodega.protocol.sampled_blocks import Sampling
+from bodega.protocol.model.sampled_blocks import Sampling
+from bodega.protocol.run.manifest import Aggregation, Normalization
 from bodega.tagging.normalization import UNICODE_VERSION, WHITE_SPACE, normalize_texts
 from bodega.transport.certificates import create_authority, issue_identity
 from tests.client.real_processes import fetch_summary

@@ -23,7 +23,7 @@ from bodega.cluster.planning.initial_model import load_initial_model
 from bodega.integrations.model.fingerprint import check_fingerprint
 from bodega.integrations.model.model_tensors import convert_to_array, list_tensors
 from bodega.protocol.digests import hash_blob
-from bodega.protocol.model_metadata import (
+from bodega.protocol.model.model_metadata import (
     TRANSFORMERS_CONFIGS_KEY,
     TransformersConfigs,
     decode_compressed,

@@ -14,10 +14,10 @@ from bodega.ledger.storage.database import LedgerDatabase
 from bodega.ledger.weights.outlier_rule import OutlierRule
 from bodega.ledger.weights.update_decider import UpdateDecider
 from bodega.ledger.weights.weight_rule import choose_logged_count
-from bodega.protocol.backlog_reports import BacklogReport, SessionBacklog
 from bodega.protocol.ledger_messages import ModelVersion
-from bodega.protocol.manifest import TensorSpec
-from bodega.protocol.outliers import ModelNorms
+from bodega.protocol.model.backlog_reports import BacklogReport, SessionBacklog
+from bodega.protocol.model.outliers import ModelNorms
+from bodega.protocol.run.manifest import TensorSpec
 from bodega.runtime.disk import Disk
 from tests.ledger.released_ledgers import ELEMENT_COUNT, MANIFEST
 

@@ -18,7 +18,7 @@ from bodega.ledger import commands
 from bodega.ledger.live_state import Feed, LiveState
 from bodega.ledger.state import LedgerState
 from bodega.protocol.ledger_messages import ModelVersion
-from bodega.protocol.manifest import Aggregation, RunManifest, TagManifest, TagScheme
+from bodega.protocol.run.manifest import Aggregation, RunManifest, TagManifest, TagScheme
 
 FIXTURE_PATH = Path(__file__).with_suffix(".msgpack.xz")
 MANIFEST = RunManifest(

@@ -6,14 +6,14 @@ import pytest
 from msgspec.structs import replace
 
 from bodega.ledger.commands import EnrollCommand
-from bodega.protocol import access_messages as access
 from bodega.protocol import ledger_messages as messages
-from bodega.protocol.curves import ReportEvaluation
-from bodega.protocol.enrollment_messages import CertifyMember, EnrollMember
+from bodega.protocol.access import access_messages as access
+from bodega.protocol.access.enrollment_messages import CertifyMember, EnrollMember
+from bodega.protocol.access.member_messages import RecordMemberNames
 from bodega.protocol.errors import AccessDeniedError, InputError
 from bodega.protocol.identity import DIRECTORY_OPERATOR_NAME, Peer, Role, SealedCertificate
 from bodega.protocol.limits import MAX_MEMBER_NAME_LENGTH
-from bodega.protocol.member_messages import RecordMemberNames
+from bodega.protocol.run.curves import ReportEvaluation
 from bodega.transport.certificates import encode_public_key, generate_key, issue_identity
 from bodega.transport.key_bindings import sign_binding
 from bodega.transport.ledger_keys import sign_delegated_certificate

@@ -6,8 +6,8 @@ from unittest import mock
 import pytest
 
 from bodega.ledger.leader.attestations import AttestationHandler
-from bodega.protocol.attestations import StartAttestation
 from bodega.protocol.errors import NotFoundError, NotLeaderError
+from bodega.protocol.records.attestations import StartAttestation
 
 
 @pytest.mark.parametrize(

@@ -6,12 +6,12 @@ import pytest
 
 from bodega import protocol
 from bodega.ledger import change_log
-from bodega.protocol import operator_access
-from bodega.protocol.access_messages import Change, ListChanges
+from bodega.protocol.access import operator_access
+from bodega.protocol.access.access_messages import Change, ListChanges
 from bodega.protocol.errors import InputError
 from bodega.protocol.identity import Role
 from bodega.protocol.ledger_messages import DiscardUpdate, SetNormLimits
-from bodega.protocol.run_settings import ChangeRunSettings
+from bodega.protocol.run.run_settings import ChangeRunSettings
 from bodega.protocol.topology import LEDGER_GROUP
 from tests.simulation.scripting import get_replicas, start_load
 from tests.simulation.test_config_edits import check_scenario, restart_servers

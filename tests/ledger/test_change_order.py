@@ -14,8 +14,8 @@ from bodega.protocol.errors import ConflictError, NotLeaderError
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.ledger_messages import GetAggregationState, RaiseClusterVersion
 from bodega.protocol.process_messages import SetDrained
-from bodega.protocol.run_settings import ChangeRunSettings
-from bodega.protocol.steering_messages import GetSteering, SetPaused
+from bodega.protocol.run.run_settings import ChangeRunSettings
+from bodega.protocol.run.steering_messages import GetSteering, SetPaused
 from bodega.transport.ordered_changes import send_change
 from tests.ledger.test_ledger import CONFIG, LocalLedger, run_ledger
 

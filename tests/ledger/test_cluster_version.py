@@ -14,10 +14,10 @@ from bodega.ledger.leader.version_gate import VersionGate
 from bodega.ledger.storage.database import DATABASE_FILE_NAME
 from bodega.migrations.ledger.finalization import save_finalization
 from bodega.migrations.messages import Finalization
-from bodega.protocol import features
 from bodega.protocol import ledger_messages as messages
 from bodega.protocol.errors import ConflictError, FormatVersionError, InputError, UpgradeNotFinalizedError
-from bodega.protocol.outliers import ModelNorms
+from bodega.protocol.model.outliers import ModelNorms
+from bodega.protocol.run import features
 from bodega.protocol.topology import ControlState, Topology
 from bodega.runtime.checked_file import decode_checked_value
 from tests.ledger.test_ledger import CONFIG, OTHER, LocalLedger, build_update, open_service, run_ledger

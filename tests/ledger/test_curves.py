@@ -11,7 +11,7 @@ import pytest
 from bodega.cluster.curves import list_training_points
 from bodega.ledger import commands, curves
 from bodega.ledger.held_out_curve import compute_held_out_curve
-from bodega.protocol.curves import CurvePoint, Evaluation, read_loss
+from bodega.protocol.run.curves import CurvePoint, Evaluation, read_loss
 from tests.ledger.mean_ledger import Ledger
 
 

@@ -6,8 +6,8 @@ import pytest
 
 from bodega.ledger.commands import ClusterVersionCommand, ExclusionPoliciesCommand, encode_command
 from bodega.protocol import errors
-from bodega.protocol import exclusion_messages as messages
-from bodega.protocol.exclusions import ExclusionPolicy
+from bodega.protocol.records import exclusion_messages as messages
+from bodega.protocol.records.exclusions import ExclusionPolicy
 from tests.ledger.test_ledger import OWNER, run_ledger
 from tests.ledger.test_ledger_guards import refuse_confirmation
 

@@ -18,13 +18,13 @@ from bodega.ledger.service import LedgerService
 from bodega.ledger.storage.database import DATABASE_FILE_NAME
 from bodega.protocol import errors
 from bodega.protocol import ledger_messages as messages
-from bodega.protocol.aggregator_messages import FoldedSlice
 from bodega.protocol.blobs import UploadedBlob, format_model_blob_name, format_update_blob_name
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.history import START_MARK
 from bodega.protocol.identity import Peer, Role, TlsIdentity
-from bodega.protocol.manifest import Aggregation, RunManifest, TagManifest, TagScheme
+from bodega.protocol.model.aggregator_messages import FoldedSlice
 from bodega.protocol.receipts import sign_blob, sign_claims
+from bodega.protocol.run.manifest import Aggregation, RunManifest, TagManifest, TagScheme
 from bodega.protocol.shard_messages import ClaimReceipt
 from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
 from bodega.protocol.versions import LATEST_CLUSTER_VERSION

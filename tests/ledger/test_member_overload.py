@@ -10,12 +10,12 @@ import pytest
 
 from bodega.gateway.service import GatewayService
 from bodega.node.registry import RegistryService
-from bodega.protocol.access_messages import RenewCertificate
-from bodega.protocol.attestations import SignAttestation
-from bodega.protocol.curves import read_loss
+from bodega.protocol.access.access_messages import RenewCertificate
 from bodega.protocol.errors import AccessDeniedError, RequestRefusedError
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.ledger_messages import AcceptUpdate
+from bodega.protocol.records.attestations import SignAttestation
+from bodega.protocol.run.curves import read_loss
 from tests.ledger.test_ledger import OWNER, build_update
 
 

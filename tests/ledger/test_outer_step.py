@@ -2,7 +2,7 @@
 
 import pytest
 
-from bodega.protocol.weights import OuterStep
+from bodega.protocol.model.weights import OuterStep
 
 
 def run_rounds(ledger, record_counts, round_count):

@@ -10,8 +10,8 @@ from bodega.ledger import commands
 from bodega.ledger.weights.update_recorder import MAX_REFUSAL_COUNT
 from bodega.protocol.errors import AccessDeniedError, InputError
 from bodega.protocol.ledger_messages import Rejection
-from bodega.protocol.manifest import TensorSpec
-from bodega.protocol.outliers import LimitKind, NormLimits, Outlier
+from bodega.protocol.model.outliers import LimitKind, NormLimits, Outlier
+from bodega.protocol.run.manifest import TensorSpec
 from bodega.protocol.topology import Topology
 from tests.ledger.mean_ledger import SCHEMA, Ledger
 

@@ -8,11 +8,11 @@ from msgspec.structs import replace
 
 from bodega.ledger import commands
 from bodega.ledger.service import REQUEST_TYPES
-from bodega.protocol.access_messages import GetAccessRecords, MergeRevocationIds, RevokeOldKeys
+from bodega.protocol.access.access_messages import GetAccessRecords, MergeRevocationIds, RevokeOldKeys
 from bodega.protocol.errors import AccessDeniedError, ConflictError
-from bodega.protocol.exclusion_messages import SuspendExclusions
 from bodega.protocol.identity import DIRECTORY_OPERATOR_NAME, Peer, Role
 from bodega.protocol.ledger_messages import AcceptMemberUpdate, RevokeMember, SetTopology
+from bodega.protocol.records.exclusion_messages import SuspendExclusions
 from bodega.protocol.revocations import compute_key_id
 from tests.ledger.test_cluster_version import FINALIZATION
 from tests.ledger.test_ledger import CONFIG, NODE, OWNER, FakeStores, build_update, run_ledger

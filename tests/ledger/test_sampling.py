@@ -11,10 +11,10 @@ from bodega.ledger.weights.weighting import Sample, Weighting
 from bodega.protocol import ledger_messages as messages
 from bodega.protocol.blobs import format_update_blob_name
 from bodega.protocol.errors import InputError, SampleRefusedError, UpgradeNotFinalizedError
-from bodega.protocol.features import ROTATED_UPLOADS, SAMPLED_UPLOADS, SUPPORTED_FEATURES
-from bodega.protocol.manifest import Aggregation, Encoding, TensorSpec
+from bodega.protocol.model.sampled_blocks import UNSAMPLED
 from bodega.protocol.receipts import sign_blob
-from bodega.protocol.sampled_blocks import UNSAMPLED
+from bodega.protocol.run.features import ROTATED_UPLOADS, SAMPLED_UPLOADS, SUPPORTED_FEATURES
+from bodega.protocol.run.manifest import Aggregation, Encoding, TensorSpec
 from tests.ledger.test_ledger import CONFIG, INCARNATION, KEY, NODE, STORES, build_update, run_ledger
 
 RECORD_COUNT, TASK_COUNT = 10, 256

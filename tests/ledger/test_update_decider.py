@@ -11,7 +11,7 @@ from bodega.migrations.ledger.format_4_outliers import Format4OutlierRule
 from bodega.migrations.ledger.format_4_weights import Format4WeightRule
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import Rejection
-from bodega.protocol.steering import Schedule
+from bodega.protocol.run.steering import Schedule
 from tests.ledger.mean_ledger import Ledger
 
 MEMBERS = range(1, 9)

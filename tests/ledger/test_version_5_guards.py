@@ -7,18 +7,19 @@ import pytest
 from msgspec.structs import replace
 
 from bodega.ledger import commands
-from bodega.protocol import errors, features
+from bodega.protocol import errors
 from bodega.protocol import ledger_messages as messages
-from bodega.protocol.access_messages import GetAccessRecords
-from bodega.protocol.backup_messages import ReadLedgerCut
-from bodega.protocol.curves import GetCurves, ReportEvaluation
-from bodega.protocol.exclusion_messages import CountAwaitedMembers
-from bodega.protocol.manifest import Aggregation, Encoding
-from bodega.protocol.member_messages import ListMemberNames, RecordMemberNames
-from bodega.protocol.outliers import ModelNorms
-from bodega.protocol.run_settings import ChangeRunSettings
-from bodega.protocol.steering import Schedule
-from bodega.protocol.steering_messages import GetSteering, SetPaused, SetSchedule
+from bodega.protocol.access.access_messages import GetAccessRecords
+from bodega.protocol.access.member_messages import ListMemberNames, RecordMemberNames
+from bodega.protocol.model.outliers import ModelNorms
+from bodega.protocol.records.exclusion_messages import CountAwaitedMembers
+from bodega.protocol.run import features
+from bodega.protocol.run.backup_messages import ReadLedgerCut
+from bodega.protocol.run.curves import GetCurves, ReportEvaluation
+from bodega.protocol.run.manifest import Aggregation, Encoding
+from bodega.protocol.run.run_settings import ChangeRunSettings
+from bodega.protocol.run.steering import Schedule
+from bodega.protocol.run.steering_messages import GetSteering, SetPaused, SetSchedule
 from tests.ledger.test_cluster_version import FINALIZATION
 from tests.ledger.test_ledger import CONFIG, LEASE_MS, run_ledger
 from tests.ledger.test_ledger_guards import apply_command, refuse_confirmation
@@ -82,7 +83,7 @@ def test_invalid_value_is_refused(check_ledger, request_message, manifest_change
 
 
 def test_member_quota_must_hold_two_updates(check_ledger, monkeypatch):
-    monkeypatch.setattr("bodega.protocol.run_settings.estimate_update_bytes", lambda *_: 2**30)
+    monkeypatch.setattr("bodega.protocol.run.run_settings.estimate_update_bytes", lambda *_: 2**30)
     with pytest.raises(errors.InputError, match="two updates"):
         check_ledger(lambda ledger: ledger.call(ChangeRunSettings({"member_quota_bytes": 2**30})))
 

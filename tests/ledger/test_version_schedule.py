@@ -7,8 +7,8 @@ from types import SimpleNamespace
 from bodega.ledger.live_state import LiveState
 from bodega.ledger.version_schedule import VersionSchedule
 from bodega.protocol.ledger_messages import CloseSession, GetModelVersion
-from bodega.protocol.manifest import Aggregation
-from bodega.protocol.version_cadence import count_updates_per_version
+from bodega.protocol.model.version_cadence import count_updates_per_version
+from bodega.protocol.run.manifest import Aggregation
 from bodega.simulation.deterministic.cluster import ClusterShape
 from tests.simulation.scripting import ScriptedMember
 from tests.simulation.test_consensus_scenarios import check_scenario

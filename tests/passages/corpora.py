@@ -5,7 +5,7 @@ import msgspec
 from bodega.client.passages.corpus import PassageCorpus
 from bodega.client.passages.splitting import split_text
 from bodega.client.sources.options import SourceOptions
-from bodega.protocol.manifest import IDENTITY_VERSION, Normalization
+from bodega.protocol.run.manifest import IDENTITY_VERSION, Normalization
 from bodega.tagging.keys import derive_tags
 from tests.sources import corpus_support
 

@@ -15,7 +15,7 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.model import fetch_model
 from bodega.cluster.planning.granularity import Granularity, choose_normalization
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import Normalization
+from bodega.protocol.run.manifest import Normalization
 from tests.client.real_processes import fetch_summary
 from tests.cluster.browser import open_page
 from tests.cluster.commands import run_command

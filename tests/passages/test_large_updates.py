@@ -8,7 +8,7 @@ from bodega.ledger.ranges import count_offsets
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import AcceptUpdate, ShardClaims
 from bodega.protocol.limits import MAX_FRAME_BYTES, MAX_SHARD_COUNT, MAX_UPDATE_RECORDS
-from bodega.protocol.offset_ranges import MAX_SHARD_HEADER_BYTES, read_ranges
+from bodega.protocol.records.offset_ranges import MAX_SHARD_HEADER_BYTES, read_ranges
 from bodega.protocol.shard_messages import ClaimReceipt, TagState
 from bodega.protocol.tensors import encode_tensors
 from tests.client.simulated import simulate

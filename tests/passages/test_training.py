@@ -16,8 +16,8 @@ from bodega.client.pipeline.backlog import Stage, create_entries, split_by_shard
 from bodega.client.pipeline.record_queue import BlockStore
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import EnableFeature
+from bodega.protocol.records.tags import compute_shards
 from bodega.protocol.shard_messages import ClaimTags
-from bodega.protocol.tags import compute_shards
 from tests.client.simulated import LEASE_SECONDS, simulate
 from tests.client.test_pipeline import is_request_to_shard
 from tests.passages.corpora import compute_tags, list_passages, open_passage_corpus

@@ -20,10 +20,10 @@ from bodega.ledger.ranges import count_offsets
 from bodega.protocol.errors import CorruptionError, FormatVersionError
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.ledger_messages import AcceptUpdate, ShardClaims
+from bodega.protocol.records.tags import decode_tags
 from bodega.protocol.shard_messages import ClaimReceipt, ClaimTags
-from bodega.protocol.tags import decode_tags
+from bodega.protocol.stores.upload_messages import UploadChunk
 from bodega.protocol.tensors import encode_update, read_schema, validate_update
-from bodega.protocol.upload_messages import UploadChunk
 from bodega.raft.consensus.core import WriteBatch
 from bodega.raft.messages import Entry
 from bodega.raft.segments import SegmentStore

@@ -10,8 +10,9 @@ from cryptography.x509.oid import NameOID
 from msgspec.structs import replace
 
 from bodega.gateway.service import GatewayService
+from bodega.protocol.access.enrollment_messages import EnrollMember
+from bodega.protocol.access.key_messages import GetRemainingQuota
 from bodega.protocol.config import CONFIG_FORMAT_VERSION, NodeConfig
-from bodega.protocol.enrollment_messages import EnrollMember
 from bodega.protocol.errors import (
     AccessDeniedError,
     BodegaError,
@@ -22,7 +23,6 @@ from bodega.protocol.errors import (
 )
 from bodega.protocol.health_messages import Ping
 from bodega.protocol.identity import Peer, Role, TlsIdentity
-from bodega.protocol.key_messages import GetRemainingQuota
 from bodega.protocol.limits import MAX_MEMBER_NAME_LENGTH
 from bodega.protocol.revocations import KEY_VERSIONS_PER_EPOCH
 from bodega.transport import certificates, key_bindings, ledger_keys, member_issuer

@@ -23,7 +23,7 @@ from bodega.protocol.identity import Role
 from bodega.protocol.process_messages import DeliverRaftPayload, GetProcessStatus, GetStateDigest
 from bodega.protocol.request import Request
 from bodega.protocol.shard_messages import ClaimTags, LookUpTags, TagState
-from bodega.protocol.store_messages import ReadChunk
+from bodega.protocol.stores.store_messages import ReadChunk
 from bodega.protocol.tensors import encode_update
 from bodega.transport.call_times import encode_times
 from bodega.transport.framing import HEADER, PROTOCOL_VERSION, FrameKind

@@ -12,8 +12,8 @@ from bodega.cluster.health.status import fetch_status
 from bodega.cluster.launcher import start_cluster, stop_cluster, wait_until_serving
 from bodega.node import layout
 from bodega.protocol.config import NodeConfig
-from bodega.protocol.manifest import TagScheme
-from bodega.protocol.tags import decode_tags
+from bodega.protocol.records.tags import decode_tags
+from bodega.protocol.run.manifest import TagScheme
 from bodega.runtime.config_file import read_config_file
 from bodega.simulation.history.leaks import LeakScanner
 from bodega.simulation.processes.startup import build_hook_environment

@@ -2,9 +2,14 @@
 
 import pytest
 
-from bodega.protocol.attestations import AttestationScope, AttestedModel, AttestTags, GetAttestationScope
 from bodega.protocol.errors import RequestRefusedError
 from bodega.protocol.history import START_MARK
+from bodega.protocol.records.attestations import (
+    AttestationScope,
+    AttestedModel,
+    AttestTags,
+    GetAttestationScope,
+)
 from bodega.shard import attestations
 from tests.shard.shard_harness import create_tags, run_scenario
 

@@ -11,15 +11,15 @@ from bodega.protocol.errors import (
     QuotaExceededError,
     RequestRefusedError,
 )
-from bodega.protocol.exclusion_messages import (
+from bodega.protocol.ledger_messages import ExclusionPolicyChanged
+from bodega.protocol.records.exclusion_messages import (
     CountExclusions,
     ExcludeTags,
     GetExclusionUsage,
     HasExcludedClaims,
     ReadExcludedTags,
 )
-from bodega.protocol.exclusions import ExclusionPolicy
-from bodega.protocol.ledger_messages import ExclusionPolicyChanged
+from bodega.protocol.records.exclusions import ExclusionPolicy
 from bodega.protocol.shard_messages import TagState
 from bodega.shard import exclusion_requests
 from tests.shard.shard_harness import create_tags, run_scenario, wait_until

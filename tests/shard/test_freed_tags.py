@@ -9,8 +9,8 @@ import pytest
 from bodega.protocol.errors import CorruptionError, FormatVersionError
 from bodega.protocol.identity import get_registrant_value
 from bodega.protocol.limits import MAX_FREED_FINGERPRINTS
+from bodega.protocol.records.tags import compute_fingerprints, decode_tags
 from bodega.protocol.shard_messages import ClaimTags, ListFreedTags
-from bodega.protocol.tags import compute_fingerprints, decode_tags
 from bodega.protocol.versions import CLUSTER_VERSION_5, CLUSTER_VERSION_6
 from bodega.runtime.checked_file import write_checked_file
 from bodega.shard import expiry_log, freed_set

@@ -8,11 +8,11 @@ import pytest
 from bodega.index.registrant_table import RegistrantTable
 from bodega.index.row_table import RowTable
 from bodega.protocol import errors, limits
-from bodega.protocol.backup_messages import ReadDoneTags
 from bodega.protocol.history import START_MARK
 from bodega.protocol.ledger_messages import EventBatch, FeedReply, UpdateAccepted
+from bodega.protocol.records.tags import TAG_BYTES, decode_tags
+from bodega.protocol.run.backup_messages import ReadDoneTags
 from bodega.protocol.shard_messages import LookUpTags, RegisterTags, TagState, WaitUntilSaved
-from bodega.protocol.tags import TAG_BYTES, decode_tags
 from bodega.shard import done_export, leader
 from bodega.shard.claim_kernels import claim_tags
 from bodega.shard.state import ApplyEvents, GrantTags, encode_command

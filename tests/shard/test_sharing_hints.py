@@ -4,8 +4,8 @@ import asyncio
 
 import numpy as np
 
+from bodega.protocol.records.tags import SHARING_HINT_DTYPE, compute_fingerprints, decode_tags
 from bodega.protocol.shard_messages import Sharing
-from bodega.protocol.tags import SHARING_HINT_DTYPE, compute_fingerprints, decode_tags
 from tests.shard.shard_harness import create_tags, run_scenario, wait_until
 
 

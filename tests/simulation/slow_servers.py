@@ -7,7 +7,7 @@ import itertools
 import numpy as np
 
 from bodega.client.session import Session
-from bodega.protocol.tags import compute_shards
+from bodega.protocol.records.tags import compute_shards
 from bodega.protocol.topology import LEDGER_GROUP
 from bodega.simulation.deterministic.cluster import ClusterShape
 from bodega.simulation.deterministic.processes import compute_simulated_tags

@@ -13,11 +13,11 @@ from msgspec.structs import replace
 from bodega.client.attestation import fetch_statement
 from bodega.client.attestation_file import AttestationFile, TagBatch, VerificationError, decode_attestation
 from bodega.ledger.leader.attestations import ATTESTATION_TIMEOUT_SECONDS
-from bodega.protocol import attestations as messages
 from bodega.protocol.errors import AccessDeniedError, ConflictError, HistoryLostError, InputError
 from bodega.protocol.history import HistoryMark
 from bodega.protocol.identity import LedgerKeys, Peer, Role
 from bodega.protocol.ledger_messages import ListUpdates
+from bodega.protocol.records import attestations as messages
 from bodega.simulation.deterministic.cluster import ClusterShape
 from bodega.simulation.deterministic.exclusions import start_excluder
 from bodega.simulation.deterministic.network import Endpoint

@@ -10,8 +10,8 @@ from bodega.client.fake_trainer import compute_fake_delta
 from bodega.protocol import ledger_messages as ledger
 from bodega.protocol import shard_messages as shard
 from bodega.protocol.errors import OutcomeUnknownError, QuotaExceededError, SessionExpiredError
-from bodega.protocol.exclusion_messages import ExcludeTags, ExclusionStates, LiftExclusions
-from bodega.protocol.exclusions import ExclusionPolicy
+from bodega.protocol.records.exclusion_messages import ExcludeTags, ExclusionStates, LiftExclusions
+from bodega.protocol.records.exclusions import ExclusionPolicy
 from bodega.protocol.shard_messages import TagState
 from bodega.simulation.history.calls import Call, CallRecorder, merge_recordings, read_history, write_history
 from bodega.simulation.history.checker import check_history, check_training

@@ -17,7 +17,6 @@ from bodega.cluster.operations.lost_updates import find_lost_updates
 from bodega.node.blob_copies import count_version_copies
 from bodega.protocol import ledger_messages
 from bodega.protocol.errors import ConflictError, CorruptionError, InputError, NotFoundError
-from bodega.protocol.features import LOGGED_VERSIONS
 from bodega.protocol.ledger_messages import (
     DiscardUpdate,
     EnableFeature,
@@ -26,7 +25,8 @@ from bodega.protocol.ledger_messages import (
     ListModelVersions,
     ModelVersion,
 )
-from bodega.protocol.manifest import Aggregation
+from bodega.protocol.run.features import LOGGED_VERSIONS
+from bodega.protocol.run.manifest import Aggregation
 from bodega.protocol.tensors import describe_tensors, view_tensors
 from bodega.store.space_limits import SpaceLimits
 from bodega.transport.accepted_updates import list_updates

@@ -17,17 +17,17 @@ from bodega.ledger.commands import ClusterVersionCommand
 from bodega.migrations.node.model_evidence import check_run_results
 from bodega.node import layout
 from bodega.node.parameter_record import RECORD_FILE_NAME
-from bodega.protocol.anchors import StoredSlice
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import InputError
-from bodega.protocol.exclusions import ExclusionPolicy
 from bodega.protocol.ledger_messages import (
     CountAcceptedUpdates,
     ModelSlice,
     ModelVersion,
 )
-from bodega.protocol.manifest import Aggregation, Encoding, RunManifest, TagManifest, TensorSpec
-from bodega.protocol.run_parameters import CompareClusterFile, compute_run_parameters
+from bodega.protocol.model.anchors import StoredSlice
+from bodega.protocol.records.exclusions import ExclusionPolicy
+from bodega.protocol.run.manifest import Aggregation, Encoding, RunManifest, TagManifest, TensorSpec
+from bodega.protocol.run.run_parameters import CompareClusterFile, compute_run_parameters
 from bodega.protocol.tensors import encode_header
 from bodega.protocol.topology import LEDGER_GROUP
 from bodega.protocol.versions import LATEST_CLUSTER_VERSION

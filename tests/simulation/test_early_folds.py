@@ -8,9 +8,9 @@ import pytest
 from bodega.aggregation import aggregator, slice_worker
 from bodega.aggregation.memory_budget import MemoryBudget
 from bodega.aggregation.slice_worker import SliceWorker
-from bodega.protocol.aggregator_messages import FoldSlice
 from bodega.protocol.ledger_messages import DiscardUpdate
-from bodega.protocol.manifest import Aggregation
+from bodega.protocol.model.aggregator_messages import FoldSlice
+from bodega.protocol.run.manifest import Aggregation
 from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.transport.accepted_updates import list_updates
 from bodega.transport.service import INITIAL_MODEL_FILE_NAME

@@ -7,8 +7,8 @@ from msgspec.structs import replace
 
 from bodega.client.pipeline.backlog import Backlog
 from bodega.cluster.handover import inheritance
-from bodega.protocol.exclusion_messages import LiftExclusions
-from bodega.protocol.exclusions import ExclusionPolicy
+from bodega.protocol.records.exclusion_messages import LiftExclusions
+from bodega.protocol.records.exclusions import ExclusionPolicy
 from bodega.shard.exclusions import ShardExclusions
 from bodega.shard.leader import ShardLeader
 from bodega.simulation.deterministic.cluster import ClusterShape

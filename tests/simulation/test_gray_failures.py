@@ -14,8 +14,8 @@ from bodega.protocol.errors import OutcomeUnknownError
 from bodega.protocol.health_messages import Ping
 from bodega.protocol.ledger_messages import GetModelVersion
 from bodega.protocol.process_messages import GetProcessStatus, RequestCredit
-from bodega.protocol.store_messages import ReadChunk
-from bodega.protocol.tags import compute_shards
+from bodega.protocol.records.tags import compute_shards
+from bodega.protocol.stores.store_messages import ReadChunk
 from bodega.protocol.tensors import encode_update
 from bodega.protocol.topology import LEDGER_GROUP
 from bodega.simulation.deterministic.cluster import ClusterShape

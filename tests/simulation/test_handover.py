@@ -14,7 +14,7 @@ from bodega.cluster.handover import old_runs, seal
 from bodega.cluster.handover.old_runs import Handover, OldRun, RunState
 from bodega.protocol.errors import ConflictError, InputError, RetryableError
 from bodega.protocol.ledger_messages import RevokeMember
-from bodega.protocol.tags import decode_tags
+from bodega.protocol.records.tags import decode_tags
 from bodega.simulation.deterministic.cluster import ClusterShape
 from bodega.simulation.deterministic.exclusions import start_excluder
 from bodega.simulation.deterministic.faults import RandomFaults

@@ -9,7 +9,7 @@ from bodega.aggregation.initial_model import SHARE_DIRECTORY_NAME, list_share_in
 from bodega.cluster.model import download_newest_model
 from bodega.cluster.planning import initial_copies
 from bodega.protocol.ledger_messages import GetModelVersion
-from bodega.protocol.manifest import Aggregation
+from bodega.protocol.run.manifest import Aggregation
 from bodega.protocol.tensors import encode_tensors
 from bodega.simulation.deterministic.cluster import ClusterShape, SimulatedCluster
 from bodega.store.admission import Admission

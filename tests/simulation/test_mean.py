@@ -2,7 +2,7 @@
 
 from bodega.aggregation.folding import UpdateAccumulator
 from bodega.ledger.weights.weighting import Weighting
-from bodega.protocol.manifest import Aggregation
+from bodega.protocol.run.manifest import Aggregation
 from bodega.simulation.deterministic.cluster import ClusterShape
 from bodega.simulation.deterministic.faults import choose_shape
 from bodega.simulation.deterministic.processes import ClientProfile

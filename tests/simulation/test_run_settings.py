@@ -7,9 +7,9 @@ import pytest
 
 from bodega.client.session import Session
 from bodega.protocol.errors import InputError, NoProgressError
-from bodega.protocol.features import SUPPORTED_FEATURES
 from bodega.protocol.ledger_messages import GetLedgerSummary, OpenSession, RenewSession
-from bodega.protocol.run_settings import ChangeRunSettings, RunSettings
+from bodega.protocol.run.features import SUPPORTED_FEATURES
+from bodega.protocol.run.run_settings import ChangeRunSettings, RunSettings
 from bodega.protocol.shard_messages import ClaimTags
 from bodega.protocol.topology import LEDGER_GROUP
 from bodega.runtime.disk import Disk

@@ -10,9 +10,9 @@ import pytest
 from bodega.aggregation import slice_worker
 from bodega.aggregation.fold_metrics import FoldMetrics
 from bodega.aggregation.slice_worker import SliceWorker
-from bodega.protocol import slices
 from bodega.protocol.ledger_messages import GetLedgerSummary, GetModelVersion
-from bodega.protocol.manifest import Aggregation
+from bodega.protocol.model import slices
+from bodega.protocol.run.manifest import Aggregation
 from bodega.simulation.deterministic.cluster import ClusterShape
 from bodega.simulation.deterministic.faults import choose_shape, run_random_scenario
 from bodega.simulation.deterministic.processes import ClientProfile

@@ -6,9 +6,9 @@ import collections
 import pytest
 
 from bodega.aggregation.slice_worker import SliceWorker
-from bodega.protocol import slices
 from bodega.protocol.health_messages import Defect
 from bodega.protocol.ledger_messages import GetModelVersion
+from bodega.protocol.model import slices
 from bodega.simulation.deterministic.cluster import ClusterShape
 from bodega.simulation.deterministic.runner import run_scenario
 from tests.simulation.scripting import ScriptedMember, start_servers

@@ -12,12 +12,12 @@ from bodega.client.connection.submission import request_verdict
 from bodega.client.fake_trainer import compute_fake_delta
 from bodega.cluster.operations.lost_updates import discard_updates, find_lost_updates
 from bodega.node.blob_copies import count_version_copies
-from bodega.protocol import slices
 from bodega.protocol.errors import ConflictError, InputError
 from bodega.protocol.ledger_messages import DiscardUpdate, ForgetModelVersion, GetModelVersion, ListUpdates
+from bodega.protocol.model import slices
+from bodega.protocol.stores.upload_messages import UploadChunk
 from bodega.protocol.tensors import decode_tensors, encode_update
 from bodega.protocol.topology import LEDGER_GROUP
-from bodega.protocol.upload_messages import UploadChunk
 from bodega.runtime.tasks import cancel_tasks
 from bodega.simulation.deterministic.cluster import ClusterShape
 from bodega.simulation.deterministic.runner import run_scenario, run_seed

@@ -12,9 +12,9 @@ from bodega.protocol.errors import AccessDeniedError, InputError, NotFoundError
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.ledger_messages import GetModelVersion
 from bodega.protocol.limits import CALL_TIMEOUT_SECONDS
-from bodega.protocol.store_messages import ReadChunk, ReadChunks
+from bodega.protocol.stores.store_messages import ReadChunk, ReadChunks
+from bodega.protocol.stores.upload_messages import ReplicateChunks, UploadChunk
 from bodega.protocol.tensors import UpdateValidator, decode_tensors, encode_update
-from bodega.protocol.upload_messages import ReplicateChunks, UploadChunk
 from bodega.runtime.disk import Disk
 from bodega.runtime.environment import Runtime
 from bodega.simulation.deterministic.network import Endpoint

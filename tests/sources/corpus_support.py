@@ -10,7 +10,7 @@ import numpy as np
 from bodega.client.sources.options import SourceOptions
 from bodega.client.tag_cache.cached_corpus import CachedCorpus
 from bodega.client.tag_cache.settings import TagCacheSettings
-from bodega.protocol.manifest import TagManifest, TagScheme
+from bodega.protocol.run.manifest import TagManifest, TagScheme
 from bodega.tagging.keys import derive_tags
 
 MANIFEST = TagManifest(TagScheme.SHARED_KEY, b"p" * 32, "18.0.0", b"s" * 32, b"t" * 16)

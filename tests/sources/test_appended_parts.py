@@ -10,7 +10,7 @@ from bodega.client.sources.records import ScanProgress, SourcePosition
 from bodega.client.sources.source import open_source
 from bodega.client.sources.whole_source import read_rows
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import Normalization
+from bodega.protocol.run.manifest import Normalization
 from tests.sources.test_formats import read_texts
 
 TEXTS = ["first", "second, with a comma", "third", "fourth"]

@@ -14,7 +14,7 @@ from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.records import ScanProgress, SourcePosition
 from bodega.client.sources.source import open_source
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import Normalization
+from bodega.protocol.run.manifest import Normalization
 from tests.sources.corpus_support import collect_tags, open_corpus
 from tests.sources.test_saved_files import encode_arrow
 

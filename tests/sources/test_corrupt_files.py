@@ -16,7 +16,7 @@ from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.records import ScanProgress, SourcePosition
 from bodega.client.sources.source import iter_texts, open_source
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import Normalization
+from bodega.protocol.run.manifest import Normalization
 from tests.sources.test_formats import encode_table, read_texts
 
 COMPRESSORS = {

@@ -16,7 +16,7 @@ from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.sequence_source import Texts
 from bodega.client.sources.source import iter_texts
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import Normalization
+from bodega.protocol.run.manifest import Normalization
 from tests.sources.corpus_support import (
     MANIFEST,
     FakeTagger,

@@ -11,7 +11,7 @@ import pyarrow.parquet
 import pytest
 
 from bodega.protocol.errors import InputError, TagKeyMismatchError
-from bodega.protocol.manifest import IDENTITY_VERSION, MAX_IDENTITY_VERSION
+from bodega.protocol.run.manifest import IDENTITY_VERSION, MAX_IDENTITY_VERSION
 from bodega.tagging.normalization import check_unicode_version
 from tests.sources.corpus_support import MANIFEST, FakeTagger, check_corpus, collect_tags, open_corpus
 

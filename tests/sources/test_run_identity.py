@@ -13,7 +13,7 @@ from bodega.client.sources.records import ScanProgress, SourcePosition
 from bodega.client.sources.sequence_source import Texts
 from bodega.client.sources.source import open_source
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import EXACT_IDENTITY_VERSION, IDENTITY_VERSION, Normalization
+from bodega.protocol.run.manifest import EXACT_IDENTITY_VERSION, IDENTITY_VERSION, Normalization
 from tests.sources.test_misread_structure import CHATS, encode_lines, encode_table
 
 CHAT_RECIPE = RecipeFields(("messages",), is_training=True)

@@ -16,7 +16,7 @@ from bodega.client.sources.records import ScanProgress, SourcePosition
 from bodega.client.sources.sequence_source import Texts
 from bodega.client.sources.source import iter_texts, open_source
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import Normalization
+from bodega.protocol.run.manifest import Normalization
 
 
 class LabelledSeries:

@@ -18,13 +18,13 @@ from bodega.protocol.digests import hash_blob
 from bodega.protocol.errors import SessionExpiredError
 from bodega.protocol.identity import Peer, Role, TlsIdentity
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
-from bodega.protocol.manifest import Aggregation, RunManifest, TagManifest, TagScheme
 from bodega.protocol.process_messages import GetTopology
 from bodega.protocol.receipts import is_valid_blob_receipt
-from bodega.protocol.store_messages import FindBlobs
+from bodega.protocol.run.manifest import Aggregation, RunManifest, TagManifest, TagScheme
+from bodega.protocol.stores.store_messages import FindBlobs
+from bodega.protocol.stores.upload_messages import UploadChunk
 from bodega.protocol.tensors import decode_tensors, encode_tensors, encode_update, read_schema
 from bodega.protocol.topology import LEDGER_GROUP, ProcessRole, Topology
-from bodega.protocol.upload_messages import UploadChunk
 from bodega.runtime.waiting import ChangeSignal
 from bodega.store.service import StoreService
 from bodega.transport.router import Router

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from bodega.protocol.digests import hash_blob
 from bodega.protocol.errors import AccessDeniedError, InputError, NotFoundError
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES, MAX_BLOB_RANGE_BYTES
-from bodega.protocol.store_messages import ReadRange
+from bodega.protocol.stores.store_messages import ReadRange
 from bodega.runtime.disk import Disk
 from bodega.store import blob_format, blob_storage
 from bodega.store.blob_format import RANGE_BLOCK_BYTES, BlobInfo

@@ -4,7 +4,7 @@ import asyncio
 
 from bodega.protocol.blobs import BlobKind, ParsedBlobName
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
-from bodega.protocol.store_messages import BlobChunk
+from bodega.protocol.stores.store_messages import BlobChunk
 from bodega.store.chunk_cache import ChunkCache
 
 CHUNK = BlobChunk(2**30, bytes(MAX_BLOB_CHUNK_BYTES))

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import Aggregation
+from bodega.protocol.run.manifest import Aggregation
 from bodega.protocol.tensors import describe_tensors, encode_update
 from tests.store.store_cluster import both_sizes, run_scenario
 

@@ -11,10 +11,10 @@ import pytest
 
 from bodega.client.models.model_copy import fetch_model
 from bodega.protocol.ledger_messages import GetModelVersion
-from bodega.protocol.manifest import Aggregation
-from bodega.protocol.store_messages import ReadChunk
+from bodega.protocol.run.manifest import Aggregation
+from bodega.protocol.stores.store_messages import ReadChunk
+from bodega.protocol.stores.upload_messages import UploadChunk
 from bodega.protocol.tensors import encode_tensors
-from bodega.protocol.upload_messages import UploadChunk
 from bodega.runtime.tasks import cancel_tasks
 from bodega.simulation.deterministic import cluster
 from bodega.simulation.deterministic.scheduler import ProcessLoop, Scheduler

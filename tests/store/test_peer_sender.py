@@ -7,8 +7,8 @@ import pytest
 
 from bodega.protocol.errors import OutcomeUnknownError, RequestRefusedError
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
+from bodega.protocol.stores.upload_messages import UploadChunk, UploadProgress
 from bodega.protocol.topology import Topology
-from bodega.protocol.upload_messages import UploadChunk, UploadProgress
 from bodega.store.peer_sender import PeerSender
 from bodega.store.settings import StoreSettings
 from bodega.transport.progress import ProgressTable

@@ -11,7 +11,7 @@ import pytest
 from bodega.cluster.planning.plan import OPERATOR
 from bodega.protocol.digests import hash_blob
 from bodega.protocol.errors import NotFoundError
-from bodega.protocol.store_messages import ReadChunk
+from bodega.protocol.stores.store_messages import ReadChunk
 from bodega.store import collector, read_timeout
 from bodega.store.blob_storage import BlobStorage
 from bodega.transport.blobs import download_blob

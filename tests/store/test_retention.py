@@ -6,12 +6,12 @@ import shutil
 import pytest
 
 from bodega.ledger.leader.downloads import ModelDownloads
-from bodega.protocol.aggregator_messages import FoldedSlice
 from bodega.protocol.blobs import format_model_blob_name
 from bodega.protocol.digests import hash_blob
 from bodega.protocol.errors import NotFoundError
-from bodega.protocol.store_messages import ReadChunk
-from bodega.protocol.upload_messages import ReplicateChunks
+from bodega.protocol.model.aggregator_messages import FoldedSlice
+from bodega.protocol.stores.store_messages import ReadChunk
+from bodega.protocol.stores.upload_messages import ReplicateChunks
 from bodega.transport.blobs import download_blob
 from bodega.transport.tensors import create_publication
 from bodega.transport.uploads import upload_blob

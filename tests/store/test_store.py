@@ -24,12 +24,12 @@ from bodega.protocol.errors import (
 )
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES, MAX_MODEL_BYTES
-from bodega.protocol.manifest import TensorSpec
 from bodega.protocol.receipts import is_valid_blob_receipt
-from bodega.protocol.store_messages import ReadBlobs, ReadChunk
+from bodega.protocol.run.manifest import TensorSpec
+from bodega.protocol.stores.store_messages import ReadBlobs, ReadChunk
+from bodega.protocol.stores.upload_messages import UploadChunk
 from bodega.protocol.tensors import encode_update
 from bodega.protocol.topology import ControlState
-from bodega.protocol.upload_messages import UploadChunk
 from bodega.runtime.checked_file import write_checked_file
 from bodega.runtime.disk import Disk
 from bodega.store.blob_format import STORE_FORMAT_VERSION

@@ -7,10 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from bodega.protocol.blobs import format_model_blob_name, format_update_blob_name
-from bodega.protocol.cache_messages import ReadCacheObject
 from bodega.protocol.errors import AccessDeniedError, InputError, RequestRefusedError
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
-from bodega.protocol.store_messages import CheckBlob, FindBlobs, ReadBlobs, ReadChunk
+from bodega.protocol.stores.cache_messages import ReadCacheObject
+from bodega.protocol.stores.store_messages import CheckBlob, FindBlobs, ReadBlobs, ReadChunk
 from bodega.protocol.topology import Topology
 from bodega.store import blob_format, blob_storage, reads
 from bodega.store.collector import Collector

@@ -3,10 +3,10 @@
 import asyncio
 import contextlib
 
+from bodega.protocol.access.key_messages import EvaluateElements
 from bodega.protocol.config import CONFIG_FORMAT_VERSION, Credentials, NodeConfig
 from bodega.protocol.identity import Peer, Role
-from bodega.protocol.key_messages import EvaluateElements
-from bodega.protocol.manifest import Aggregation, Normalization, RunManifest, TagScheme
+from bodega.protocol.run.manifest import Aggregation, Normalization, RunManifest, TagScheme
 from bodega.protocol.topology import ProcessRole, Topology
 from bodega.tagging import ristretto255
 from bodega.tagging.kernel.library import convert_to_bytes, load_kernel

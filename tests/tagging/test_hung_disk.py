@@ -6,10 +6,10 @@ import threading
 import pytest
 
 from bodega.node import self_check
+from bodega.protocol.access.key_messages import EvaluateElements
 from bodega.protocol.errors import OutcomeUnknownError
 from bodega.protocol.health_messages import Defect
 from bodega.protocol.identity import Role
-from bodega.protocol.key_messages import EvaluateElements
 from bodega.runtime.disk import Disk
 from bodega.runtime.tasks import cancel_tasks
 from bodega.tagging import ristretto255

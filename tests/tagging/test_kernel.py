@@ -11,7 +11,7 @@ import pytest
 import rbcl
 
 from bodega.protocol.errors import InputError, InvariantError
-from bodega.protocol.manifest import TagScheme
+from bodega.protocol.run.manifest import TagScheme
 from bodega.tagging import libsodium, ristretto255, x25519
 from bodega.tagging.kernel.field import SQRT_M1, P
 from bodega.tagging.kernel.library import convert_to_bytes, convert_to_columns

@@ -11,6 +11,7 @@ import threading
 import msgspec
 import pytest
 
+from bodega.protocol.access.key_messages import EvaluateElements
 from bodega.protocol.errors import (
     AccessDeniedError,
     CorruptionError,
@@ -22,9 +23,8 @@ from bodega.protocol.errors import (
     TagKeyMismatchError,
 )
 from bodega.protocol.identity import Peer, Role
-from bodega.protocol.key_messages import EvaluateElements
 from bodega.protocol.limits import MAX_BLINDED_ELEMENTS
-from bodega.protocol.manifest import TagScheme
+from bodega.protocol.run.manifest import TagScheme
 from bodega.protocol.topology import ControlState
 from bodega.runtime.checked_file import write_checked_file
 from bodega.runtime.disk import Disk

@@ -8,7 +8,7 @@ import pytest
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 from bodega.protocol.errors import TagKeyMismatchError
-from bodega.protocol.manifest import Normalization, TagScheme
+from bodega.protocol.run.manifest import Normalization, TagScheme
 from bodega.tagging import normalization
 from bodega.tagging.keys import (
     check_tag_key,

@@ -4,7 +4,7 @@ import sys
 
 import pytest
 
-from bodega.protocol.manifest import Normalization
+from bodega.protocol.run.manifest import Normalization
 from bodega.tagging.normalization import WHITE_SPACE, encode_test_record, normalize_text, normalize_texts
 
 

@@ -8,7 +8,7 @@ import pytest
 import rbcl
 
 from bodega.protocol.errors import InputError, InvariantError, TagKeyMismatchError
-from bodega.protocol.manifest import TagScheme
+from bodega.protocol.run.manifest import TagScheme
 from bodega.tagging import libsodium, ristretto255, x25519
 from bodega.tagging.kernel.field import P
 from bodega.tagging.kernel.library import Kernel

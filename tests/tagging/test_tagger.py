@@ -7,10 +7,10 @@ import unicodedata
 import msgspec
 import pytest
 
+from bodega.protocol.access.key_messages import EvaluateElements
 from bodega.protocol.errors import AccessDeniedError, QuotaExceededError, TagKeyMismatchError
 from bodega.protocol.health_messages import Ping
-from bodega.protocol.key_messages import EvaluateElements
-from bodega.protocol.manifest import Normalization, TagScheme
+from bodega.protocol.run.manifest import Normalization, TagScheme
 from bodega.tagging import key_client, normalization, recent_keys, ristretto255
 from bodega.tagging.keys import compute_digests, generate_tag_key
 from bodega.tagging.oprf import load_suite, split_batch

@@ -13,13 +13,13 @@ import msgspec
 import pytest
 import uvloop
 
-from bodega.protocol.bulk_messages import MAX_UNIX_TIME, BulkTarget, BulkTicket, IssueBulkTicket
 from bodega.protocol.errors import BodegaError, OutcomeUnknownError, RequestRefusedError
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
-from bodega.protocol.store_messages import BlobChunk, ReadChunk
+from bodega.protocol.stores.bulk_messages import MAX_UNIX_TIME, BulkTarget, BulkTicket, IssueBulkTicket
+from bodega.protocol.stores.store_messages import BlobChunk, ReadChunk
+from bodega.protocol.stores.upload_messages import UploadChunk, UploadProgress
 from bodega.protocol.topology import ProcessRole, Topology
-from bodega.protocol.upload_messages import UploadChunk, UploadProgress
 from bodega.transport import server
 from bodega.transport.bulk import relay
 from bodega.transport.bulk.channels import BulkChannel

@@ -10,10 +10,10 @@ import numpy as np
 import pytest
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from bodega.protocol.buffers import BufferList
-from bodega.protocol.bulk_messages import BulkTicket
-from bodega.protocol.store_messages import BlobChunk
-from bodega.protocol.upload_messages import ReplicateChunks, UploadChunk
+from bodega.protocol.stores.buffers import BufferList
+from bodega.protocol.stores.bulk_messages import BulkTicket
+from bodega.protocol.stores.store_messages import BlobChunk
+from bodega.protocol.stores.upload_messages import ReplicateChunks, UploadChunk
 from bodega.runtime.buffer_pool import ALIGNMENT_BYTES, BufferPool
 from bodega.transport.bulk.payloads import MIN_PAYLOAD_BYTES, encode_around_payload
 from bodega.transport.bulk.records import KeyExchange, RecordDecoder, RecordEncoder

@@ -10,7 +10,6 @@ import msgspec
 import pytest
 
 from bodega.protocol.blobs import BlobLocation
-from bodega.protocol.bulk_messages import BulkTarget
 from bodega.protocol.errors import (
     InputError,
     OutcomeUnknownError,
@@ -24,7 +23,8 @@ from bodega.protocol.ledger_messages import AcceptUpdate, ShardClaims
 from bodega.protocol.limits import HANDSHAKE_TIMEOUT_SECONDS, MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.process_messages import GetTopology
 from bodega.protocol.shard_messages import ClaimReceipt
-from bodega.protocol.store_messages import BlobChunk, ReadChunk
+from bodega.protocol.stores.bulk_messages import BulkTarget
+from bodega.protocol.stores.store_messages import BlobChunk, ReadChunk
 from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
 from bodega.runtime.environment import Runtime
 from bodega.runtime.tasks import cancel_tasks

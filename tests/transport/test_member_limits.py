@@ -5,6 +5,7 @@ import asyncio
 import msgspec
 import pytest
 
+from bodega.protocol.access.key_messages import EvaluateElements
 from bodega.protocol.errors import (
     AccessDeniedError,
     OutcomeUnknownError,
@@ -13,7 +14,6 @@ from bodega.protocol.errors import (
 )
 from bodega.protocol.health_messages import Ping
 from bodega.protocol.identity import Peer, Role
-from bodega.protocol.key_messages import EvaluateElements
 from bodega.protocol.ledger_messages import GetModelVersion
 from bodega.protocol.topology import ProcessRole
 from bodega.transport import server as server_module

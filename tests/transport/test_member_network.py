@@ -11,10 +11,10 @@ from unittest import mock
 import msgspec
 import pytest
 
+from bodega.protocol.access.key_messages import EvaluateElements
 from bodega.protocol.errors import AccessDeniedError, InputError
 from bodega.protocol.health_messages import Ping
 from bodega.protocol.identity import Peer, Role
-from bodega.protocol.key_messages import EvaluateElements
 from bodega.protocol.topology import ProcessRole, Topology
 from bodega.transport import certificates
 from bodega.transport.framing import HEADER, FrameKind

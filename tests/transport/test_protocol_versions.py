@@ -6,9 +6,9 @@ import contextlib
 import msgspec
 import pytest
 
+from bodega.protocol.access.key_messages import EvaluateElements
 from bodega.protocol.errors import FormatVersionError, RequestRefusedError, encode_error
 from bodega.protocol.identity import Role
-from bodega.protocol.key_messages import EvaluateElements
 from bodega.protocol.topology import ProcessRole, Topology
 from bodega.transport.framing import HEADER, PROTOCOL_VERSION, FrameKind
 from bodega.transport.member_router import MemberRouter

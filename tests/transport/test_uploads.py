@@ -7,7 +7,7 @@ from unittest.mock import Mock
 
 from bodega.protocol.errors import RequestRefusedError
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
-from bodega.protocol.upload_messages import UploadProgress
+from bodega.protocol.stores.upload_messages import UploadProgress
 from bodega.transport.uploads import Upload
 from tests.virtual_time import run_in_virtual_time
 

@@ -6,8 +6,8 @@ import shutil
 import pytest
 
 from bodega.cluster.health.status import poll_cluster
+from bodega.protocol.access.key_messages import EvaluateElements
 from bodega.protocol.errors import AccessDeniedError
-from bodega.protocol.key_messages import EvaluateElements
 from bodega.transport.router import Router
 from bodega.transport.tls import bind_to_run, create_runtime
 from tests.cluster.commands import get_status, run_command, wait_until

@@ -24,17 +24,6 @@ from bodega.aggregation.replay import has_round_end
 from bodega.aggregation.settings import AggregatorSettings
 from bodega.aggregation.slice_scheduler import SliceScheduler
 from bodega.aggregation.slice_worker import SliceWorker
-from bodega.protocol.aggregator_messages import (
-    ActivateAggregator,
-    AnchorAction,
-    CheckActivity,
-    FoldedSlice,
-    FoldSlice,
-    ListInitialSlices,
-    PrepareSlices,
-)
-from bodega.protocol.blob_sizes import estimate_update_bytes, estimate_version_bytes
-from bodega.protocol.encodings import get_upload_encoding
 from bodega.protocol.errors import (
     BodegaError,
     ConflictError,
@@ -43,7 +32,6 @@ from bodega.protocol.errors import (
     NotFoundError,
     OutcomeUnknownError,
 )
-from bodega.protocol.features import DIFFERENCE_DOWNLOADS, LOGGED_VERSIONS, SAMPLED_UPLOADS
 from bodega.protocol.identity import Peer
 from bodega.protocol.ledger_messages import (
     MAX_LOGGED_VERSION_COUNT,
@@ -55,8 +43,20 @@ from bodega.protocol.ledger_messages import (
     ModelVersion,
 )
 from bodega.protocol.limits import MAX_WAIT_SECONDS
-from bodega.protocol.manifest import Aggregation
-from bodega.protocol.sampled_blocks import SAMPLE_DIVISORS
+from bodega.protocol.model.aggregator_messages import (
+    ActivateAggregator,
+    AnchorAction,
+    CheckActivity,
+    FoldedSlice,
+    FoldSlice,
+    ListInitialSlices,
+    PrepareSlices,
+)
+from bodega.protocol.model.blob_sizes import estimate_update_bytes, estimate_version_bytes
+from bodega.protocol.model.encodings import get_upload_encoding
+from bodega.protocol.model.sampled_blocks import SAMPLE_DIVISORS
+from bodega.protocol.run.features import DIFFERENCE_DOWNLOADS, LOGGED_VERSIONS, SAMPLED_UPLOADS
+from bodega.protocol.run.manifest import Aggregation
 from bodega.protocol.topology import ProcessRole
 from bodega.protocol.versions import CLUSTER_VERSION_6
 from bodega.runtime.tasks import cancel_futures

@@ -9,13 +9,13 @@ import numpy as np
 from bodega.aggregation.fold_metrics import Stage, StageTimer
 from bodega.aggregation.slice_cache import AnchorSlice
 from bodega.codec import differences
-from bodega.protocol.aggregator_messages import AnchorAction, DifferenceBlobs, FoldSlice
 from bodega.protocol.blobs import BlobKind, UploadedBlob
-from bodega.protocol.buffers import BlobData
 from bodega.protocol.errors import CorruptionError, NotFoundError
 from bodega.protocol.ledger_messages import ModelVersion
-from bodega.protocol.manifest import RunManifest
-from bodega.protocol.slices import ModelLayout
+from bodega.protocol.model.aggregator_messages import AnchorAction, DifferenceBlobs, FoldSlice
+from bodega.protocol.model.slices import ModelLayout
+from bodega.protocol.run.manifest import RunManifest
+from bodega.protocol.stores.buffers import BlobData
 from bodega.protocol.tensors import Tensors
 from bodega.runtime.tasks import cancel_futures
 from bodega.transport.blobs import BlobReader

@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from bodega.index.kernel import compile_kernel
-from bodega.protocol.quantization import BLOCK_ELEMENTS, QuantizedRange
+from bodega.protocol.model.quantization import BLOCK_ELEMENTS, QuantizedRange
 
 _HALF_BLOCK = BLOCK_ELEMENTS // 2
 _SCALE_BYTES = 4

@@ -29,11 +29,11 @@ from bodega.aggregation.block_kernel import add_quantized_range
 from bodega.codec.rotation import add_rotated_updates, round_values
 from bodega.codec.sampling import add_rotated_range
 from bodega.protocol.ledger_messages import AcceptedUpdate
-from bodega.protocol.manifest import Aggregation
-from bodega.protocol.quantization import Deltas, QuantizedRange
-from bodega.protocol.rotated_blocks import is_rotated
+from bodega.protocol.model.quantization import Deltas, QuantizedRange
+from bodega.protocol.model.rotated_blocks import is_rotated
+from bodega.protocol.model.weights import UpdateWeight
+from bodega.protocol.run.manifest import Aggregation
 from bodega.protocol.tensors import Tensors
-from bodega.protocol.weights import UpdateWeight
 
 Array: TypeAlias = NDArray[Any]
 

@@ -13,7 +13,7 @@ from pathlib import Path
 from bodega.protocol.digests import hash_blob
 from bodega.protocol.errors import InputError, NotFoundError
 from bodega.protocol.ledger_messages import GetModelVersion
-from bodega.protocol.slices import ModelLayout
+from bodega.protocol.model.slices import ModelLayout
 from bodega.protocol.tensors import Tensors, view_tensors
 from bodega.runtime.paths import is_regular_file, match_paths
 from bodega.transport.accepted_updates import call_ledger

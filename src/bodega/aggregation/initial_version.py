@@ -5,9 +5,9 @@ import contextlib
 import logging
 from collections.abc import Callable
 
-from bodega.protocol.aggregator_messages import FoldedSlice, FoldSlice, ListInitialSlices
-from bodega.protocol.blob_sizes import estimate_retained_bytes
 from bodega.protocol.errors import BodegaError, RetryableError
+from bodega.protocol.model.aggregator_messages import FoldedSlice, FoldSlice, ListInitialSlices
+from bodega.protocol.model.blob_sizes import estimate_retained_bytes
 from bodega.protocol.process_messages import GetProcessStatus
 from bodega.protocol.topology import ProcessRole
 from bodega.transport.service import ServiceContext

@@ -4,7 +4,7 @@ import math
 from typing import NamedTuple
 
 from bodega.protocol.errors import InputError
-from bodega.protocol.slices import ModelLayout
+from bodega.protocol.model.slices import ModelLayout
 from bodega.protocol.topology import ProcessRole, Topology
 from bodega.runtime.memory_limit import read_memory_limit
 

@@ -7,7 +7,7 @@ share of that at once. The ledger keeps the momentum stable by reducing the shar
 
 import math
 
-from bodega.protocol.weights import UpdateWeight
+from bodega.protocol.model.weights import UpdateWeight
 
 MAX_DERIVED_MOMENTUM = 0.7
 _MAX_MOMENTUM_SHARE = 0.4

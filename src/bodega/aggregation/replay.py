@@ -15,8 +15,8 @@ from bodega.aggregation.slice_loader import get_slice_digests, load_slice
 from bodega.aggregation.update_reader import UpdateReader
 from bodega.protocol.errors import CorruptionError
 from bodega.protocol.ledger_messages import AcceptedUpdate, LogSegment, ModelVersion
-from bodega.protocol.manifest import Aggregation
-from bodega.protocol.slices import ModelLayout
+from bodega.protocol.model.slices import ModelLayout
+from bodega.protocol.run.manifest import Aggregation
 from bodega.protocol.tensors import Tensors
 from bodega.transport.accepted_updates import list_updates
 from bodega.transport.blobs import compute_digest

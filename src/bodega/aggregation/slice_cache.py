@@ -10,8 +10,8 @@ import numpy as np
 from bodega.aggregation.folding import Array, UpdateAccumulator
 from bodega.aggregation.round_state import StoredState
 from bodega.protocol.ledger_messages import AcceptedUpdate
+from bodega.protocol.model.weights import UpdateWeight
 from bodega.protocol.tensors import Tensors
-from bodega.protocol.weights import UpdateWeight
 
 _ARRAY_OBJECT_BYTES = 400  # With its name and its entry in a dictionary.
 

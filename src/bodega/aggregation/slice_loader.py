@@ -6,7 +6,7 @@ from bodega.aggregation.round_state import StoredState
 from bodega.aggregation.slice_cache import SliceDigests, SliceState
 from bodega.protocol.blobs import BlobLocation
 from bodega.protocol.ledger_messages import ModelVersion
-from bodega.protocol.slices import ModelLayout
+from bodega.protocol.model.slices import ModelLayout
 from bodega.protocol.tensors import Header, TensorBuffer, decode_tensors, parse_header, view_tensors
 from bodega.transport.tensors import TensorReader
 

@@ -18,9 +18,9 @@ import msgspec
 
 from bodega.aggregation.slice_owners import assign_owners
 from bodega.aggregation.slice_worker import SliceWorker
-from bodega.protocol.aggregator_messages import FoldedSlice, FoldSlice, PrepareSlices
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
+from bodega.protocol.model.aggregator_messages import FoldedSlice, FoldSlice, PrepareSlices
 from bodega.runtime.tasks import cancel_futures
 from bodega.transport.router import Router
 

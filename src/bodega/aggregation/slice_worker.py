@@ -31,14 +31,14 @@ from bodega.aggregation.slice_cache import (
 )
 from bodega.aggregation.slice_loader import get_slice_digests, load_slice
 from bodega.aggregation.update_reader import UpdateReader
-from bodega.protocol.aggregator_messages import AnchorAction, FoldedSlice, FoldSlice, PrepareSlices
 from bodega.protocol.blobs import BlobKind, UploadedBlob, format_model_blob_name
-from bodega.protocol.buffers import BlobData
-from bodega.protocol.encodings import find_rounded_names
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
-from bodega.protocol.run_parameters import check_aggregation
-from bodega.protocol.slices import ModelLayout
+from bodega.protocol.model.aggregator_messages import AnchorAction, FoldedSlice, FoldSlice, PrepareSlices
+from bodega.protocol.model.encodings import find_rounded_names
+from bodega.protocol.model.slices import ModelLayout
+from bodega.protocol.run.run_parameters import check_aggregation
+from bodega.protocol.stores.buffers import BlobData
 from bodega.protocol.tensors import Tensors, view_file
 from bodega.protocol.topology import ProcessRole
 from bodega.runtime.tasks import cancel_futures

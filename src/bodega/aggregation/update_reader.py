@@ -12,13 +12,13 @@ from numpy.typing import NDArray
 
 from bodega.aggregation.folding import RotatedLayout, RotatedSlice, SliceUpdate
 from bodega.codec.rotation import BlockRange
-from bodega.protocol.blob_sizes import compute_batch_size, estimate_update_bytes
 from bodega.protocol.ledger_messages import AcceptedUpdate
-from bodega.protocol.manifest import Aggregation
-from bodega.protocol.quantization import BLOCK_DTYPES, QuantizedRange, get_block_size
-from bodega.protocol.rotated_blocks import PLANE_BYTES, compute_tensor_start, is_rotated
-from bodega.protocol.slices import ModelLayout, TensorRange
-from bodega.protocol.store_messages import BlobKey
+from bodega.protocol.model.blob_sizes import compute_batch_size, estimate_update_bytes
+from bodega.protocol.model.quantization import BLOCK_DTYPES, QuantizedRange, get_block_size
+from bodega.protocol.model.rotated_blocks import PLANE_BYTES, compute_tensor_start, is_rotated
+from bodega.protocol.model.slices import ModelLayout, TensorRange
+from bodega.protocol.run.manifest import Aggregation
+from bodega.protocol.stores.store_messages import BlobKey
 from bodega.protocol.tensors import Header, HeaderEntry, get_dtype, parse_header
 from bodega.runtime.tasks import cancel_futures
 from bodega.transport.blobs import ByteRange

@@ -35,10 +35,10 @@ from bodega.client.session import ClaimOutcome, Session
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import OutcomeUnknownError
 from bodega.protocol.ledger_messages import OpenSession, RenewSession
-from bodega.protocol.offset_ranges import encode_offset_ranges
+from bodega.protocol.records.offset_ranges import encode_offset_ranges
+from bodega.protocol.records.tags import TagArray
 from bodega.protocol.request import Request, ResponseT
 from bodega.protocol.shard_messages import TagState
-from bodega.protocol.tags import TagArray
 from bodega.protocol.tensors import encode_update
 from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import bind_to_run, create_runtime

@@ -12,7 +12,7 @@ import numpy.typing as npt
 
 from bodega.bench.answers import AnswerLog
 from bodega.bench.workload import compute_tags
-from bodega.protocol.tags import TagArray
+from bodega.protocol.records.tags import TagArray
 from bodega.simulation.history.tags import TAKEOVER_LIMIT_SECONDS
 
 _FIRST_ROW = 2**63  # Divided by the shard count. Above the ids of the background load.

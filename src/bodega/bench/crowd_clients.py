@@ -22,10 +22,10 @@ from bodega.client.settings import ClientSettings
 from bodega.client.task import AsyncTask
 from bodega.protocol.config import Credentials
 from bodega.protocol.ledger_messages import CloseSession, Lease
-from bodega.protocol.manifest import Aggregation
+from bodega.protocol.records.tags import decode_tags
 from bodega.protocol.request import GroupRequest, ResponseT
+from bodega.protocol.run.manifest import Aggregation
 from bodega.protocol.shard_messages import ClaimResult, ClaimTags, TagState
-from bodega.protocol.tags import decode_tags
 from bodega.protocol.topology import Topology
 from bodega.runtime.environment import Runtime
 from bodega.transport.member_router import MemberRouter

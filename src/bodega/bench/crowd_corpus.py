@@ -10,7 +10,7 @@ import numpy as np
 import numpy.typing as npt
 
 from bodega.bench.workload import IdArray, compute_preloaded_ids, compute_tags
-from bodega.protocol.tags import TagArray
+from bodega.protocol.records.tags import TagArray
 
 
 class CorpusSpec(msgspec.Struct, frozen=True):

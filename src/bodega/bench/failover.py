@@ -21,8 +21,8 @@ from bodega.client.session import Session
 from bodega.cluster import launcher
 from bodega.cluster.health.status import poll_cluster
 from bodega.protocol.ledger_messages import GetLedgerSummary
+from bodega.protocol.records.tags import compute_shards
 from bodega.protocol.shard_messages import TagState
-from bodega.protocol.tags import compute_shards
 from bodega.protocol.topology import LEDGER_GROUP, ProcessRole
 from bodega.simulation.processes.fault_table import FaultTable
 from bodega.simulation.processes.hook import Participant

@@ -16,11 +16,11 @@ from bodega.client.models.anchor_cache import AnchorCache, SlicePlan
 from bodega.client.models.anchor_slices import EncodedVersion
 from bodega.codec.differences import Array, Difference, Segment, create_anchor, encode_step
 from bodega.codec.rotation import Selection
-from bodega.protocol.anchors import Anchor
 from bodega.protocol.blobs import BlobKind, BlobLocation
 from bodega.protocol.digests import hash_blob
 from bodega.protocol.ledger_messages import ModelVersion
-from bodega.protocol.store_messages import BlobChunk
+from bodega.protocol.model.anchors import Anchor
+from bodega.protocol.stores.store_messages import BlobChunk
 from bodega.transport.blobs import ByteRange
 
 

@@ -19,8 +19,8 @@ from bodega.protocol.config import Credentials
 from bodega.protocol.errors import BodegaError, SessionExpiredError
 from bodega.protocol.ledger_messages import Rejection
 from bodega.protocol.limits import MAX_CLAIM_TAGS, MAX_REGISTER_TAGS
+from bodega.protocol.records.tags import TagArray
 from bodega.protocol.shard_messages import RegisterTags, Sharing, TagState, WaitUntilSaved
-from bodega.protocol.tags import TagArray
 from bodega.protocol.tensors import encode_update
 from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import bind_to_run, create_runtime

@@ -8,8 +8,8 @@ import numpy as np
 from bodega.bench.testbed import Testbed
 from bodega.client.session import Session
 from bodega.protocol.errors import InvariantError
+from bodega.protocol.records.tags import compute_shards
 from bodega.protocol.shard_messages import ClaimTags, TagState
-from bodega.protocol.tags import compute_shards
 from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import bind_to_run, create_runtime
 

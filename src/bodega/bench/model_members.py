@@ -26,10 +26,10 @@ from bodega.client.async_client import AsyncClient
 from bodega.client.session import Session
 from bodega.client.task import AsyncTask
 from bodega.client.training.task_state import SubmitResult
-from bodega.protocol.buffers import BlobData
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.ledger_messages import ReportTask
+from bodega.protocol.stores.buffers import BlobData
 from bodega.protocol.tensors import read_update_header
 from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import bind_to_run, create_runtime

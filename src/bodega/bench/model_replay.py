@@ -16,12 +16,16 @@ import numpy.typing as npt
 from bodega.bench.model_deltas import EXACT_TENSOR_NAME, StandInModel
 from bodega.codec.rotation import decode_blocks, encode_blocks
 from bodega.codec.sampling import list_sampled_indexes
-from bodega.protocol.encodings import ROTATED_BIT_COUNTS, is_encoded
 from bodega.protocol.ledger_messages import AcceptedUpdate
-from bodega.protocol.manifest import Encoding
-from bodega.protocol.rotated_blocks import ROTATED_BLOCK_ELEMENTS, compute_tensor_start, count_rotated_blocks
-from bodega.protocol.sampled_blocks import SAMPLE_DIVISORS, Sampling
-from bodega.protocol.slices import ModelLayout, TensorRange
+from bodega.protocol.model.encodings import ROTATED_BIT_COUNTS, is_encoded
+from bodega.protocol.model.rotated_blocks import (
+    ROTATED_BLOCK_ELEMENTS,
+    compute_tensor_start,
+    count_rotated_blocks,
+)
+from bodega.protocol.model.sampled_blocks import SAMPLE_DIVISORS, Sampling
+from bodega.protocol.model.slices import ModelLayout, TensorRange
+from bodega.protocol.run.manifest import Encoding
 from bodega.protocol.tensors import Tensors, describe_tensors
 from bodega.simulation.history.mean_model import replay_mean
 

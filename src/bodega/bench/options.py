@@ -6,7 +6,7 @@ import msgspec
 
 from bodega.client.settings import ClientSettings
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import Aggregation
+from bodega.protocol.run.manifest import Aggregation
 
 _MAX_WORKER_COUNT = 6
 _RECORDS_PER_PARAMETER = 15_000 / 168e6  # Of a task at the target size.

@@ -21,7 +21,7 @@ from bodega.bench.workers import Worker, start_workers
 from bodega.bench.workload import IdArray, compute_tags
 from bodega.cluster.health.status import poll_cluster
 from bodega.protocol.ledger_messages import GetLedgerSummary
-from bodega.protocol.tags import TAG_BYTES, decode_tags
+from bodega.protocol.records.tags import TAG_BYTES, decode_tags
 from bodega.protocol.topology import ProcessRole
 
 logger = logging.getLogger(__name__)

@@ -22,9 +22,9 @@ from bodega.client.settings import ClientSettings
 from bodega.protocol.config import Credentials
 from bodega.protocol.gateway_messages import RecordNotices
 from bodega.protocol.limits import MAX_CLAIM_TAGS
+from bodega.protocol.records.tags import TagArray, decode_tags
 from bodega.protocol.request import GroupRequest, Request, ResponseT
 from bodega.protocol.shard_messages import ClaimResult, ClaimTags, RegisterTags, TagState
-from bodega.protocol.tags import TagArray, decode_tags
 from bodega.protocol.topology import Topology
 from bodega.runtime.environment import Runtime
 from bodega.transport.member_router import MemberRouter

@@ -21,7 +21,7 @@ from bodega.index.manifest import IndexSettings
 from bodega.node import layout
 from bodega.protocol.errors import InputError
 from bodega.protocol.limits import MAX_MEMBER_COUNT
-from bodega.protocol.tags import TagArray
+from bodega.protocol.records.tags import TagArray
 from bodega.protocol.topology import format_shard_group
 from bodega.raft.storage import ReplicaDirectory
 from bodega.runtime.disk import Disk

@@ -20,7 +20,7 @@ from bodega.cluster.health.status import fetch_status
 from bodega.cluster.model import fetch_model
 from bodega.cluster.planning.machines import SERVER_ROLES
 from bodega.protocol.errors import OutcomeUnknownError
-from bodega.protocol.manifest import Aggregation
+from bodega.protocol.run.manifest import Aggregation
 from bodega.protocol.topology import ProcessRole
 from bodega.tagging.tagger import Tagger
 from bodega.transport.member_router import MemberRouter

@@ -15,7 +15,7 @@ from bodega.client.attestation import write_attestation
 from bodega.client.attestation_file import Attestation, verify_attestation
 from bodega.client.opening import load_credentials
 from bodega.cluster.directory import ClusterDirectory
-from bodega.protocol.attestations import PermitAttestation
+from bodega.protocol.records.attestations import PermitAttestation
 from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
 
 _SUMMARY_FORMAT = (

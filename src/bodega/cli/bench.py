@@ -16,7 +16,7 @@ from bodega.client.settings import ClientSettings
 from bodega.protocol import limits
 from bodega.protocol.config import convert_settings
 from bodega.protocol.errors import BodegaError, InputError
-from bodega.protocol.manifest import Aggregation
+from bodega.protocol.run.manifest import Aggregation
 
 _DEFAULTS = BenchOptions()
 

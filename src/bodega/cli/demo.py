@@ -17,7 +17,7 @@ from bodega.cli.simulate import report_summary
 from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.source import iter_texts
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import Normalization
+from bodega.protocol.run.manifest import Normalization
 from bodega.simulation.demo import generate_demo_corpus, simulate_demo
 from bodega.simulation.processes.runner import ScheduleRunner
 

@@ -21,7 +21,7 @@ from bodega.client.opening import load_credentials
 from bodega.client.state_directory import get_default_state_directory, open_unlinked_file
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import AccessDeniedError, BodegaError, InputError
-from bodega.protocol.model_metadata import RECIPE_KEY
+from bodega.protocol.model.model_metadata import RECIPE_KEY
 from bodega.transport.certificates import check_identity
 from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import bind_to_run, create_runtime

@@ -10,7 +10,7 @@ import click
 from bodega.cli.options import PATH, output_option, print_progress, tag_key_fingerprint_option
 from bodega.client import enrollment
 from bodega.client.opening import load_credentials
-from bodega.protocol.enrollment_token import TOKEN_PREFIX, EnrollmentToken, decode_token
+from bodega.protocol.access.enrollment_token import TOKEN_PREFIX, EnrollmentToken, decode_token
 from bodega.protocol.errors import InputError
 from bodega.tagging.approvals import compute_fingerprint
 from bodega.transport import certificates

@@ -16,8 +16,8 @@ from bodega.client.opening import load_credentials
 from bodega.client.recipe import create_source_options, find_pinned_recipe
 from bodega.client.sources.whole_source import read_rows
 from bodega.client.training.metrics import MIN_LOSS_RECORD_COUNT
-from bodega.protocol.curves import is_valid_loss
 from bodega.protocol.errors import InputError
+from bodega.protocol.run.curves import is_valid_loss
 from bodega.protocol.tensors import Tensors
 
 

@@ -14,7 +14,7 @@ from bodega.cluster.exclusions import policies
 from bodega.cluster.exclusions.initial_quotas import deliver_initial_quotas
 from bodega.cluster.handover.directories import fetch_known_seal
 from bodega.cluster.handover.resumption import resume_run
-from bodega.protocol.exclusions import DEFAULT_EXCLUSION_QUOTA, MAX_EXCLUSION_QUOTA
+from bodega.protocol.records.exclusions import DEFAULT_EXCLUSION_QUOTA, MAX_EXCLUSION_QUOTA
 from bodega.protocol.revocations import normalize_member_name
 
 _ROW_FORMAT = "{:>12}  {:>11}  {:>11}  {:>11}  {:>11}  {}"

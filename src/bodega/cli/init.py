@@ -14,9 +14,14 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initialize import ClusterOptions, check_empty, initialize_cluster
 from bodega.cluster.planning.granularity import Granularity
 from bodega.cluster.planning.machines import MachinesFile
-from bodega.protocol.encodings import DIFFERENCES, UPLOAD_OPTIONS, get_download_option, get_upload_option
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import (
+from bodega.protocol.model.encodings import (
+    DIFFERENCES,
+    UPLOAD_OPTIONS,
+    get_download_option,
+    get_upload_option,
+)
+from bodega.protocol.run.manifest import (
     DEFAULT_LEASE_SECONDS,
     DEFAULT_PROGRESS_TIMEOUT_SECONDS,
     Aggregation,

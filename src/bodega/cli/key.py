@@ -21,7 +21,7 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.node.layout import get_config_path
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import NotFoundError
-from bodega.protocol.manifest import TagScheme, compute_tag_key_fingerprint
+from bodega.protocol.run.manifest import TagScheme, compute_tag_key_fingerprint
 from bodega.runtime.config_file import create_config_file, read_config_file
 from bodega.runtime.paths import path_exists
 from bodega.tagging.key_service import KeyServiceSettings

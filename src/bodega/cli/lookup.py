@@ -24,7 +24,7 @@ from bodega.client.sources.payloads import decode_json
 from bodega.client.sources.run_identity import RunIdentityRules
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import RunManifest, TagManifest
+from bodega.protocol.run.manifest import RunManifest, TagManifest
 from bodega.protocol.shard_messages import TagState
 from bodega.tagging.keys import derive_tags, get_cache_identity
 

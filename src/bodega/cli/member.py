@@ -28,7 +28,7 @@ from bodega.cluster.run_records import RecordFile, read_records
 from bodega.cluster.temporary_ledger import has_never_started, run_ledger_if_stopped
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import ConflictError, InputError
-from bodega.protocol.exclusions import DEFAULT_EXCLUSION_QUOTA, MAX_EXCLUSION_QUOTA
+from bodega.protocol.records.exclusions import DEFAULT_EXCLUSION_QUOTA, MAX_EXCLUSION_QUOTA
 from bodega.protocol.revocations import normalize_member_name
 from bodega.runtime.config_file import read_config_file
 from bodega.transport.member_issuer import TOKEN_VALIDITY, check_token_support

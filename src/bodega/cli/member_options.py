@@ -9,7 +9,7 @@ import click
 from bodega.cli.options import PATH, print_progress
 from bodega.client.sources.options import SourceFormat, SourceOptions
 from bodega.client.sources.recipe_rows import TEMPLATE_FIELDS
-from bodega.protocol.manifest import TEMPLATE_VARIABLES_IDENTITY_VERSION, TagManifest
+from bodega.protocol.run.manifest import TEMPLATE_VARIABLES_IDENTITY_VERSION, TagManifest
 
 CommandT = TypeVar("CommandT", bound=Callable[..., Any])
 

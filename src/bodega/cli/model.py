@@ -23,8 +23,8 @@ from bodega.node.blob_copies import count_version_copies
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import ForgetModelVersion, SetNormLimits
 from bodega.protocol.limits import CALL_TIMEOUT_SECONDS, MAX_WAIT_SECONDS
-from bodega.protocol.manifest import Aggregation
-from bodega.protocol.outliers import LimitKind
+from bodega.protocol.model.outliers import LimitKind
+from bodega.protocol.run.manifest import Aggregation
 from bodega.protocol.timeouts import QUERY_TIMEOUT_SECONDS
 from bodega.transport.ordered_changes import send_change
 

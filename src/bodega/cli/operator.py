@@ -23,7 +23,7 @@ from bodega.cluster.access.operator_file import OperatorFile
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.health.history_check import check_ledger_history
 from bodega.cluster.planning.machines import MachinesFile
-from bodega.protocol.access_messages import OPERATOR_NAME_PATTERN, Change, select_operator_role
+from bodega.protocol.access.access_messages import OPERATOR_NAME_PATTERN, Change, select_operator_role
 from bodega.runtime.config_file import read_config_file
 
 

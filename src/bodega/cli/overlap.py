@@ -13,8 +13,8 @@ from bodega.cli.record_listing import describe_unit, iter_listed_records, print_
 from bodega.cli.tagging import open_tagged_corpus
 from bodega.client.opening import load_credentials
 from bodega.client.queries import register_tags
+from bodega.protocol.records.tags import TAG_BYTES, TagArray, decode_tags
 from bodega.protocol.shard_messages import Sharing
-from bodega.protocol.tags import TAG_BYTES, TagArray, decode_tags
 
 _STATE_NAMES = {state.value: state.name.lower() for state in Sharing}
 _REPEATED = 255

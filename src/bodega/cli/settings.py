@@ -9,7 +9,7 @@ import msgspec
 from bodega.cli.operator_options import cluster_argument
 from bodega.cli.options import json_option, print_json, print_progress
 from bodega.cluster.directory import ClusterDirectory
-from bodega.protocol.run_settings import (
+from bodega.protocol.run.run_settings import (
     LIMIT_SECTIONS,
     SETTING_METADATA,
     ChangeRunSettings,

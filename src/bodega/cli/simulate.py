@@ -11,7 +11,7 @@ from bodega.cli.options import PATH, enable_progress_log, json_option, print_jso
 from bodega.cli.signals import run_until_signalled
 from bodega.cluster.initialize import ClusterOptions
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import TagScheme
+from bodega.protocol.run.manifest import TagScheme
 from bodega.runtime.paths import is_directory, list_directory, path_exists
 from bodega.simulation.generator import WorkloadOptions, generate_workload
 from bodega.simulation.history.calls import read_history

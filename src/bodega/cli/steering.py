@@ -14,7 +14,7 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.run_control import RunControl
 from bodega.ledger.held_out_curve import HeldOutPoint
 from bodega.protocol.errors import InputError
-from bodega.protocol.steering_messages import SteeringReport
+from bodega.protocol.run.steering_messages import SteeringReport
 
 _TABLE_TYPES: dict[str, type[msgspec.Struct]] = {
     "training": TrainingPoint,

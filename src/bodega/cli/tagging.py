@@ -13,7 +13,7 @@ from bodega.client.opening import MemberCorpus, get_credentials_path, load_crede
 from bodega.client.recipe import check_query_fields, create_source_options
 from bodega.client.tag_cache.cached_corpus import CachedCorpus
 from bodega.protocol.config import Credentials
-from bodega.protocol.tags import TagArray
+from bodega.protocol.records.tags import TagArray
 
 logger = logging.getLogger(__name__)
 

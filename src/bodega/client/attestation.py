@@ -17,18 +17,18 @@ from bodega.client.passages.corpus import PassageCorpus
 from bodega.client.queries import ask_shards, run_query
 from bodega.client.recipe import check_query_fields, create_source_options
 from bodega.client.sources.source import Source
-from bodega.protocol.attestations import (
+from bodega.protocol.config import Credentials
+from bodega.protocol.errors import ConflictError, InputError
+from bodega.protocol.ledger_messages import CountAcceptedUpdates, GetModelVersion
+from bodega.protocol.limits import MAX_CLAIM_TAGS
+from bodega.protocol.records.attestations import (
     AttestTags,
     BatchReceipt,
     SignAttestation,
     SignedStatement,
     StartAttestation,
 )
-from bodega.protocol.config import Credentials
-from bodega.protocol.errors import ConflictError, InputError
-from bodega.protocol.ledger_messages import CountAcceptedUpdates, GetModelVersion
-from bodega.protocol.limits import MAX_CLAIM_TAGS
-from bodega.protocol.tags import TagArray, decode_tags, select_distinct_tags
+from bodega.protocol.records.tags import TagArray, decode_tags, select_distinct_tags
 from bodega.runtime.paths import is_regular_file
 from bodega.runtime.temporary_files import open_output_file
 from bodega.transport.router import Router

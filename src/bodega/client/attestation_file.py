@@ -16,12 +16,18 @@ from cryptography.hazmat.primitives.asymmetric import ec
 
 from bodega.client.models.saved_layout import convert_to_loaded_layout
 from bodega.client.opening import PathArgument
-from bodega.protocol.attestations import SIGNATURE_PREFIX, Inclusion, SignedStatement, Statement, hash_batch
 from bodega.protocol.config import Credentials
 from bodega.protocol.digests import hash_blob
 from bodega.protocol.errors import BodegaError, InputError
-from bodega.protocol.slices import ModelLayout
-from bodega.protocol.tags import TagArray, decode_tags, find_tag_indexes, select_distinct_tags
+from bodega.protocol.model.slices import ModelLayout
+from bodega.protocol.records.attestations import (
+    SIGNATURE_PREFIX,
+    Inclusion,
+    SignedStatement,
+    Statement,
+    hash_batch,
+)
+from bodega.protocol.records.tags import TagArray, decode_tags, find_tag_indexes, select_distinct_tags
 from bodega.protocol.tensors import Tensors, describe_tensors, read_metadata, view_file, view_tensors
 from bodega.transport.certificates import PARSE_ERRORS, read_public_key
 from bodega.transport.ledger_keys import ISSUER_NAME

@@ -6,7 +6,7 @@ from typing import Any, Protocol
 import numpy as np
 import numpy.typing as npt
 
-from bodega.protocol.tags import TagArray
+from bodega.protocol.records.tags import TagArray
 
 
 class WouldBlockError(Exception):

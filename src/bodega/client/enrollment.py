@@ -15,10 +15,15 @@ from bodega.client.connection.saved_topology import add_saved_addresses
 from bodega.client.opening import load_credentials
 from bodega.client.recipe import describe_recipe_changes
 from bodega.client.state_directory import get_default_state_directory
-from bodega.protocol.access_messages import CertifyNewKey, RevokeOldKeys
+from bodega.protocol.access.access_messages import CertifyNewKey, RevokeOldKeys
+from bodega.protocol.access.enrollment_messages import (
+    EARLIER_RUN_MESSAGE,
+    DescribeRun,
+    EnrollMember,
+    RunDescription,
+)
+from bodega.protocol.access.enrollment_token import EnrollmentToken
 from bodega.protocol.config import CONFIG_FORMAT_VERSION, Credentials
-from bodega.protocol.enrollment_messages import EARLIER_RUN_MESSAGE, DescribeRun, EnrollMember, RunDescription
-from bodega.protocol.enrollment_token import EnrollmentToken
 from bodega.protocol.errors import (
     AccessDeniedError,
     InputError,
@@ -27,8 +32,8 @@ from bodega.protocol.errors import (
     TagKeyMismatchError,
 )
 from bodega.protocol.identity import TlsIdentity
-from bodega.protocol.manifest import compute_tag_key_fingerprint
 from bodega.protocol.request import Request, ResponseT
+from bodega.protocol.run.manifest import compute_tag_key_fingerprint
 from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
 from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
 from bodega.runtime.config_file import create_config_file, create_private_file, write_config_file

@@ -21,9 +21,9 @@ from bodega.client.state_directory import get_default_state_directory
 from bodega.client.task import call_on_loop, check_positive_integer
 from bodega.client.training.metrics import MIN_LOSS_RECORD_COUNT
 from bodega.protocol.config import Credentials
-from bodega.protocol.curves import ReportEvaluation, is_valid_loss
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import CountAcceptedUpdates, GetModelVersion
+from bodega.protocol.run.curves import ReportEvaluation, is_valid_loss
 from bodega.protocol.tensors import Tensors
 from bodega.runtime.loop_thread import LoopThread
 from bodega.runtime.paths import is_directory

@@ -27,12 +27,17 @@ from bodega.client.sources.source import Source
 from bodega.client.state_directory import get_default_state_directory
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import QuotaExceededError
-from bodega.protocol.exclusion_messages import ExcludeTags, FinishExclusion, GetExclusionUsage, StartExclusion
-from bodega.protocol.exclusions import ExclusionPolicy
 from bodega.protocol.limits import MAX_CLAIM_TAGS
-from bodega.protocol.manifest import RunManifest
+from bodega.protocol.records.exclusion_messages import (
+    ExcludeTags,
+    FinishExclusion,
+    GetExclusionUsage,
+    StartExclusion,
+)
+from bodega.protocol.records.exclusions import ExclusionPolicy
+from bodega.protocol.records.tags import TagArray, decode_tags, select_distinct_tags
+from bodega.protocol.run.manifest import RunManifest
 from bodega.protocol.shard_messages import TagState
-from bodega.protocol.tags import TagArray, decode_tags, select_distinct_tags
 from bodega.runtime.executors import run_in_thread
 from bodega.runtime.tasks import unwrap_exception_group
 from bodega.transport.router import Router

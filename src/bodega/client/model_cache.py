@@ -14,8 +14,8 @@ from bodega.client.models.model import Model
 from bodega.client.models.model_copy import fetch_version, wait_for_base_version
 from bodega.protocol.errors import BodegaError, InputError, NotFoundError
 from bodega.protocol.ledger_messages import GetModelVersion, GetRebaseVersion, ModelVersion, Verdict
-from bodega.protocol.manifest import Aggregation
-from bodega.protocol.weights import MAX_CONCURRENT_SHARE
+from bodega.protocol.model.weights import MAX_CONCURRENT_SHARE
+from bodega.protocol.run.manifest import Aggregation
 from bodega.runtime.batch_interval import BATCH_INTERVAL_SECONDS
 from bodega.transport.router import Router
 

@@ -11,8 +11,8 @@ import numpy.typing as npt
 from bodega.client.pipeline.backlog import create_entries, sort_by_tag, split_by_shard
 from bodega.client.pipeline.record_queue import Entries
 from bodega.protocol.limits import MAX_CLAIM_TAGS, MAX_REGISTER_TAGS
+from bodega.protocol.records.tags import TagArray
 from bodega.protocol.shard_messages import LookUpTags, RegisterTags
-from bodega.protocol.tags import TagArray
 from bodega.runtime.tasks import unwrap_exception_group
 from bodega.transport.router import Router
 

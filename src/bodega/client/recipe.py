@@ -15,8 +15,8 @@ from bodega.client.settings import PASSAGES_PER_RECORD
 from bodega.client.sources.options import DEFAULT_TEXT_FIELD, RecipeFields, SourceOptions
 from bodega.protocol.errors import InputError
 from bodega.protocol.limits import MAX_UPDATE_RECORDS
-from bodega.protocol.manifest import RunManifest
-from bodega.protocol.model_metadata import RECIPE_KEY, decode_compressed
+from bodega.protocol.model.model_metadata import RECIPE_KEY, decode_compressed
+from bodega.protocol.run.manifest import RunManifest
 
 _DEFAULT_TASK_SIZE = 256
 

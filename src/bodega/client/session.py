@@ -13,10 +13,7 @@ from bodega.client.connection.history import HistoryVerifier
 from bodega.client.connection.lease import EVENT_LOOP_RENEWAL_FRACTION, LeaseState, renew_lease
 from bodega.client.connection.renewal_process import RenewalProcess
 from bodega.client.connection.sampled_submission import UpdateEncoder, submit_update
-from bodega.protocol.backlog_reports import BacklogReport
-from bodega.protocol.buffers import BlobData
 from bodega.protocol.errors import BodegaError, SessionExpiredError
-from bodega.protocol.features import PASSAGES, SAMPLED_UPLOADS, SUPPORTED_FEATURES
 from bodega.protocol.identity import TlsIdentity
 from bodega.protocol.ledger_messages import (
     AcceptUpdate,
@@ -28,12 +25,15 @@ from bodega.protocol.ledger_messages import (
     ShardClaims,
     Verdict,
 )
-from bodega.protocol.manifest import RunManifest
-from bodega.protocol.offset_ranges import OFFSET_BYTES, encode_offset_ranges
-from bodega.protocol.sampled_blocks import UNSAMPLED
+from bodega.protocol.model.backlog_reports import BacklogReport
+from bodega.protocol.model.sampled_blocks import UNSAMPLED
+from bodega.protocol.records.offset_ranges import OFFSET_BYTES, encode_offset_ranges
+from bodega.protocol.records.tags import TagArray
+from bodega.protocol.run.features import PASSAGES, SAMPLED_UPLOADS, SUPPORTED_FEATURES
+from bodega.protocol.run.manifest import RunManifest
+from bodega.protocol.run.steering import Directive
 from bodega.protocol.shard_messages import ClaimReceipt, ClaimTags, TagState
-from bodega.protocol.steering import Directive
-from bodega.protocol.tags import TagArray
+from bodega.protocol.stores.buffers import BlobData
 from bodega.protocol.versions import RELEASE
 from bodega.transport.router import Router
 

@@ -5,8 +5,8 @@ import msgspec
 from bodega.cluster.access.roster import Roster
 from bodega.cluster.directory import ClusterDirectory
 from bodega.ledger.held_out_curve import HeldOutPoint, compute_held_out_curve
-from bodega.protocol.curves import CurveHistory, CurvePoint
-from bodega.protocol.manifest import WorkUnit
+from bodega.protocol.run.curves import CurveHistory, CurvePoint
+from bodega.protocol.run.manifest import WorkUnit
 
 
 class TrainingPoint(msgspec.Struct, frozen=True):

@@ -1,7 +1,7 @@
 """The operator's directory.
 
 cluster.toml               The plan, the certificate authority and the operator's identity.
-run-parameters             The fixed fields of cluster.toml; see bodega.protocol.run_parameters.
+run-parameters             The fixed fields of cluster.toml; see bodega.protocol.run.run_parameters.
 members.toml               Every member that was ever added.
 backup-locations, ...      Lists of backups and of related runs; see run_records.py.
 initial-model.safetensors  For aggregator nodes that are added later.

@@ -11,8 +11,8 @@ from bodega.client.models.model_files import TRANSFORMERS_FILE_NAME, choose_outp
 from bodega.client.recipe import find_pinned_recipe
 from bodega.cluster.report import RunReport, describe_missing_statements, format_csv, list_totals
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import RunManifest
-from bodega.protocol.model_metadata import ADAPTER_CONFIG_KEY, TRANSFORMERS_CONFIGS_KEY
+from bodega.protocol.model.model_metadata import ADAPTER_CONFIG_KEY, TRANSFORMERS_CONFIGS_KEY
+from bodega.protocol.run.manifest import RunManifest
 from bodega.runtime.paths import match_paths
 from bodega.runtime.temporary_files import open_output_file
 

@@ -59,10 +59,12 @@ from bodega.cluster.planning.settings import validate_settings
 from bodega.cluster.run_records import RecordFile, write_records
 from bodega.node import layout
 from bodega.node.parameter_record import select_parameters, write_record
-from bodega.protocol.buffers import BufferList
 from bodega.protocol.config import NodeConfig, remove_retired_settings
 from bodega.protocol.digests import hash_blob
-from bodega.protocol.encodings import (
+from bodega.protocol.errors import InputError, NotFoundError
+from bodega.protocol.identity import Peer, Role
+from bodega.protocol.limits import MAX_SHARD_COUNT
+from bodega.protocol.model.encodings import (
     SAMPLED,
     choose_encodings,
     get_download_option,
@@ -70,11 +72,11 @@ from bodega.protocol.encodings import (
     replace_download_option,
     replace_upload_option,
 )
-from bodega.protocol.errors import InputError, NotFoundError
-from bodega.protocol.features import DIFFERENCE_DOWNLOADS, LOGGED_VERSIONS, PASSAGES, SAMPLED_UPLOADS
-from bodega.protocol.identity import Peer, Role
-from bodega.protocol.limits import MAX_SHARD_COUNT
-from bodega.protocol.manifest import (
+from bodega.protocol.model.model_metadata import mark_buffers
+from bodega.protocol.model.outliers import NormLimits
+from bodega.protocol.model.slices import MIN_SLICE_BYTES
+from bodega.protocol.run.features import DIFFERENCE_DOWNLOADS, LOGGED_VERSIONS, PASSAGES, SAMPLED_UPLOADS
+from bodega.protocol.run.manifest import (
     DEFAULT_LEASE_SECONDS,
     DEFAULT_PROGRESS_TIMEOUT_SECONDS,
     EXACT_IDENTITY_VERSION,
@@ -86,14 +88,12 @@ from bodega.protocol.manifest import (
     TagScheme,
     WorkUnit,
 )
-from bodega.protocol.model_metadata import mark_buffers
-from bodega.protocol.outliers import NormLimits
-from bodega.protocol.run_parameters import compute_run_parameters
-from bodega.protocol.run_settings import (
+from bodega.protocol.run.run_parameters import compute_run_parameters
+from bodega.protocol.run.run_settings import (
     check_member_quota,
     get_initial_settings,
 )
-from bodega.protocol.slices import MIN_SLICE_BYTES
+from bodega.protocol.stores.buffers import BufferList
 from bodega.protocol.tensors import count_tensor_bytes
 from bodega.protocol.topology import ProcessRole, Topology
 from bodega.protocol.versions import LATEST_CLUSTER_VERSION

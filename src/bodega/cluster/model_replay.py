@@ -8,8 +8,8 @@ from collections.abc import Callable, Mapping
 from bodega.aggregation.replay import SliceReplayer
 from bodega.protocol.errors import NotFoundError
 from bodega.protocol.ledger_messages import GetModelVersion, ListModelVersions, ModelVersion
-from bodega.protocol.manifest import TensorSpec
-from bodega.protocol.slices import ModelLayout
+from bodega.protocol.model.slices import ModelLayout
+from bodega.protocol.run.manifest import TensorSpec
 from bodega.protocol.timeouts import QUERY_TIMEOUT_SECONDS
 from bodega.runtime.tasks import cancel_futures
 from bodega.transport.router import Router

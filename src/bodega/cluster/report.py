@@ -8,8 +8,8 @@ import msgspec
 
 from bodega.cluster.access.members import escape_name
 from bodega.cluster.access.roster import Roster
-from bodega.protocol.manifest import RunManifest, WorkUnit
-from bodega.protocol.statement_messages import MemberAccount, RunAccounts
+from bodega.protocol.records.statement_messages import MemberAccount, RunAccounts
+from bodega.protocol.run.manifest import RunManifest, WorkUnit
 
 _FORMULA_PREFIXES = ("=", "+", "-", "@")
 

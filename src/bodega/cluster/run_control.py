@@ -13,13 +13,19 @@ from bodega.cluster.access.roster_exchange import fetch_merged_roster
 from bodega.cluster.curves import RunCurves, build_run_curves
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.report import RunReport, build_run_report
-from bodega.protocol.curves import GetCurves
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import GetLedgerSummary, LedgerRequest, OrderedChange
+from bodega.protocol.records.statement_messages import GetAccounts
 from bodega.protocol.request import ResponseT
-from bodega.protocol.statement_messages import GetAccounts
-from bodega.protocol.steering import Schedule
-from bodega.protocol.steering_messages import FinishRun, GetSteering, SetPaused, SetSchedule, SteeringReport
+from bodega.protocol.run.curves import GetCurves
+from bodega.protocol.run.steering import Schedule
+from bodega.protocol.run.steering_messages import (
+    FinishRun,
+    GetSteering,
+    SetPaused,
+    SetSchedule,
+    SteeringReport,
+)
 from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
 from bodega.transport.ordered_changes import send_change
 from bodega.transport.router import Router

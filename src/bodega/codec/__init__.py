@@ -1,1 +1,1 @@
-"""Encodes and decodes the rotated blocks that protocol/rotated_blocks.py defines."""
+"""Encodes and decodes the rotated blocks that protocol/model/rotated_blocks.py defines."""

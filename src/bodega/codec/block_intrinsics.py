@@ -12,7 +12,7 @@ from llvmlite import ir
 from numba import types
 from numba.core import cgutils
 
-from bodega.protocol.rotated_blocks import (
+from bodega.protocol.model.rotated_blocks import (
     MAX_SCALE,
     MIN_SCALE,
     PLANE_BYTES,

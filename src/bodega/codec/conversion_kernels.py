@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 
 from bodega.codec.block_intrinsics import PREFETCH_BLOCKS, cast_pointer, get_pointer, prefetch_block
-from bodega.protocol.rotated_blocks import ROTATED_BLOCK_ELEMENTS
+from bodega.protocol.model.rotated_blocks import ROTATED_BLOCK_ELEMENTS
 from bodega.runtime.kernel_compiler import compile_inner_kernel
 
 F32_CODE, _BF16_CODE = 0, 1  # Indexes in `rotation.VALUE_DTYPE_NAMES`.

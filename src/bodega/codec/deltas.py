@@ -10,10 +10,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from bodega.codec.rotation import decode_blocks, encode_blocks, encode_sequences, find_wide_blocks
-from bodega.protocol.encodings import ROTATED_BIT_COUNTS, describe_upload, round_to_bf16
-from bodega.protocol.manifest import Encoding, TensorSpec
-from bodega.protocol.quantization import BLOCK_ELEMENTS, dequantize_blocks, quantize_values
-from bodega.protocol.rotated_blocks import ROTATED_BLOCK_ELEMENTS, compute_tensor_start, is_rotated
+from bodega.protocol.model.encodings import ROTATED_BIT_COUNTS, describe_upload, round_to_bf16
+from bodega.protocol.model.quantization import BLOCK_ELEMENTS, dequantize_blocks, quantize_values
+from bodega.protocol.model.rotated_blocks import ROTATED_BLOCK_ELEMENTS, compute_tensor_start, is_rotated
+from bodega.protocol.run.manifest import Encoding, TensorSpec
 from bodega.protocol.tensors import Tensors
 
 MAX_JOINED_ELEMENTS = 2**14  # Per tensor. Copying a larger one costs more than a kernel call of its own.

@@ -33,12 +33,12 @@ from bodega.codec.rotation import (
     round_values,
     shift_selection,
 )
-from bodega.protocol.encodings import describe_upload
-from bodega.protocol.features import SAMPLED_UPLOADS
 from bodega.protocol.ledger_messages import AcceptedUpdate
-from bodega.protocol.manifest import Encoding, RunManifest, TensorSpec
-from bodega.protocol.model_metadata import has_lora_tensors, list_buffer_names
-from bodega.protocol.rotated_blocks import ROTATED_BLOCK_ELEMENTS, ROTATED_DTYPES, count_rotated_blocks
+from bodega.protocol.model.encodings import describe_upload
+from bodega.protocol.model.model_metadata import has_lora_tensors, list_buffer_names
+from bodega.protocol.model.rotated_blocks import ROTATED_BLOCK_ELEMENTS, ROTATED_DTYPES, count_rotated_blocks
+from bodega.protocol.run.features import SAMPLED_UPLOADS
+from bodega.protocol.run.manifest import Encoding, RunManifest, TensorSpec
 from bodega.protocol.tensors import Tensors, get_dtype, view_bytes
 
 Array: TypeAlias = NDArray[Any]

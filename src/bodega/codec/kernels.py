@@ -18,13 +18,13 @@ from bodega.codec.block_intrinsics import (
     prefetch_block,
 )
 from bodega.codec.conversion_kernels import F32_CODE, load_values, narrow_values
-from bodega.protocol.rotated_blocks import (
+from bodega.protocol.model.rotated_blocks import (
     PLANE_BYTES,
     ROTATED_BLOCK_ELEMENTS,
     SCALE_BYTES,
     SIGN_PERIOD_BLOCKS,
 )
-from bodega.protocol.sampled_blocks import SHIFT_PERIOD_GROUPS
+from bodega.protocol.model.sampled_blocks import SHIFT_PERIOD_GROUPS
 from bodega.runtime.kernel_compiler import compile_inner_kernel, compile_kernel
 
 Bytes: TypeAlias = NDArray[np.uint8]

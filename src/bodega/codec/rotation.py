@@ -15,7 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from bodega.protocol.errors import InvariantError
-from bodega.protocol.rotated_blocks import (
+from bodega.protocol.model.rotated_blocks import (
     PLANE_BYTES,
     QUANTIZER_STEPS,
     ROTATED_BLOCK_ELEMENTS,
@@ -25,7 +25,7 @@ from bodega.protocol.rotated_blocks import (
     derive_sign_bits,
     get_bit_count,
 )
-from bodega.protocol.sampled_blocks import SHIFTS, count_groups
+from bodega.protocol.model.sampled_blocks import SHIFTS, count_groups
 
 # The ascending first indexes of the ranges that a caller needs, each of ROTATED_BLOCK_ELEMENTS values.
 # They are relative to the first value of an output, and may be outside of it. None selects all values.

@@ -1,4 +1,4 @@
-"""Takes a sample of an encoded update, and adds it to a total. See protocol/sampled_blocks.py."""
+"""Takes a sample of an encoded update, and adds it to a total. See protocol/model/sampled_blocks.py."""
 
 import math
 from collections.abc import Callable
@@ -15,9 +15,8 @@ from bodega.codec.rotation import (
     encode_selected_blocks,
     sum_squares,
 )
-from bodega.protocol.buffers import BlobData, BufferList
-from bodega.protocol.quantization import QuantizedRange
-from bodega.protocol.rotated_blocks import (
+from bodega.protocol.model.quantization import QuantizedRange
+from bodega.protocol.model.rotated_blocks import (
     MAX_SCALE,
     ROTATED_BLOCK_ELEMENTS,
     ROTATED_DTYPES,
@@ -26,7 +25,14 @@ from bodega.protocol.rotated_blocks import (
     get_bit_count,
     is_rotated,
 )
-from bodega.protocol.sampled_blocks import SHIFT_PERIOD_GROUPS, SHIFTS, UNSAMPLED, Sampling, count_groups
+from bodega.protocol.model.sampled_blocks import (
+    SHIFT_PERIOD_GROUPS,
+    SHIFTS,
+    UNSAMPLED,
+    Sampling,
+    count_groups,
+)
+from bodega.protocol.stores.buffers import BlobData, BufferList
 from bodega.protocol.tensors import read_update_header, view_update, view_update_tensors
 
 

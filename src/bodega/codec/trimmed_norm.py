@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from bodega.protocol.buffers import unmap_pages
+from bodega.protocol.stores.buffers import unmap_pages
 
 _MIN_SAMPLE_SIZE, _MAX_SAMPLE_SIZE = 64, 2**14  # Per tensor.
 _TOTAL_SAMPLE_SIZE = 2**21

@@ -8,9 +8,9 @@ from typing import cast
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
-from bodega.protocol.cache_messages import CACHE_PATH_PREFIX, STORE_HEADER, ReadCacheObject
 from bodega.protocol.errors import BodegaError, InputError, NotFoundError
 from bodega.protocol.limits import HANDSHAKE_TIMEOUT_SECONDS
+from bodega.protocol.stores.cache_messages import CACHE_PATH_PREFIX, STORE_HEADER, ReadCacheObject
 from bodega.protocol.topology import ProcessRole
 from bodega.transport.router import Router
 

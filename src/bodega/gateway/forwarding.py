@@ -20,7 +20,6 @@ import msgspec
 from bodega.gateway.batching import RequestBatcher
 from bodega.gateway.chunk_cache import ChunkCache
 from bodega.gateway.leaders import LeaderTable
-from bodega.protocol.bulk_messages import IssueBulkTicket
 from bodega.protocol.errors import (
     AccessDeniedError,
     BodegaError,
@@ -34,6 +33,7 @@ from bodega.protocol.errors import (
 from bodega.protocol.identity import Role
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES, MAX_UNCREDITED_BYTES
 from bodega.protocol.request import Count, WaitSeconds
+from bodega.protocol.stores.bulk_messages import IssueBulkTicket
 from bodega.protocol.timeouts import REFUSAL_RETRY_SECONDS
 from bodega.protocol.topology import LEDGER_GROUP, ProcessRole, format_shard_group
 from bodega.runtime.batch_interval import BATCH_INTERVAL_SECONDS

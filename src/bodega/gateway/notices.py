@@ -20,8 +20,8 @@ from bodega.protocol import limits
 from bodega.protocol.errors import InputError, RequestRefusedError
 from bodega.protocol.gateway_messages import ClaimIds, RecordNotices, ShardCursor, ShardEvents, WatchRecords
 from bodega.protocol.identity import Peer, get_registrant_value
+from bodega.protocol.records.tags import SHARING_HINT_DTYPE
 from bodega.protocol.shard_messages import FreedTags
-from bodega.protocol.tags import SHARING_HINT_DTYPE
 from bodega.protocol.topology import format_shard_group
 from bodega.runtime.waiting import ChangeSignal
 from bodega.transport.router import Router

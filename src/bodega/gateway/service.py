@@ -8,8 +8,12 @@ from bodega.gateway.leaders import LeaderTable
 from bodega.gateway.notices import Notices
 from bodega.gateway.routes import RouteReporter
 from bodega.gateway.settings import GatewaySettings
-from bodega.protocol.bulk_messages import compute_ticket_prefix
-from bodega.protocol.enrollment_messages import CertifyMember, DescribeRun, EnrollMember, RunDescription
+from bodega.protocol.access.enrollment_messages import (
+    CertifyMember,
+    DescribeRun,
+    EnrollMember,
+    RunDescription,
+)
 from bodega.protocol.errors import BodegaError, RequestRefusedError, UnreachableError
 from bodega.protocol.gateway_messages import WatchGroups, WatchRecords
 from bodega.protocol.health_messages import AvoidNode, GetRelayedByteCount, Ping
@@ -22,6 +26,7 @@ from bodega.protocol.process_messages import (
     PinClusterVersion,
     SetDrained,
 )
+from bodega.protocol.stores.bulk_messages import compute_ticket_prefix
 from bodega.protocol.timeouts import PROBE_TIMEOUT_SECONDS
 from bodega.protocol.topology import LEDGER_GROUP, ProcessInfo, ProcessRole, parse_shard_group
 from bodega.runtime.batch_interval import BATCH_INTERVAL_SECONDS, compute_batch_delay

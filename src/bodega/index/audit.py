@@ -11,7 +11,7 @@ from bodega.index.registrant_values import LATER_FLAG, MAX_LATER_COUNT, SHARED_V
 from bodega.index.run_file import RunDirectory, RunReader
 from bodega.index.run_format import PREFIX_COUNT
 from bodega.index.scratch_buffer import ScratchBuffer
-from bodega.protocol.tags import TagArray
+from bodega.protocol.records.tags import TagArray
 
 
 def split_prefixes(entry_count: int, step_entry_count: int) -> Iterator[tuple[int, int]]:

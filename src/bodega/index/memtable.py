@@ -26,7 +26,7 @@ from bodega.index.registrant_values import SHARED_VALUE
 from bodega.index.row_table import RowTable
 from bodega.index.run_format import compute_key, get_key_shift
 from bodega.index.scratch_buffer import ScratchBuffer
-from bodega.protocol.tags import TAG_BYTES, TagArray
+from bodega.protocol.records.tags import TAG_BYTES, TagArray
 
 Chunk = tuple[TagArray, int]
 

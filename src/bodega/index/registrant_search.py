@@ -31,7 +31,7 @@ from bodega.index.run_format import (
     is_bucket_valid,
 )
 from bodega.index.run_set import ADDRESS, BUCKET, RUN_INDEX, SIZE, TAG_INDEX, RunSet, compute_keys
-from bodega.protocol.tags import TAG_BYTES, TagArray
+from bodega.protocol.records.tags import TAG_BYTES, TagArray
 
 REGISTRANT_SHIFT = np.uint64(32)  # A *pair* is a registrant value, shifted by this, plus a tag's index.
 

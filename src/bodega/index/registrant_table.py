@@ -12,7 +12,7 @@ import numpy as np
 from bodega.index.kernel import WordArray, compile_inner_kernel, compile_kernel, mix_word, prefetch
 from bodega.index.registrant_values import combine_value
 from bodega.protocol.errors import InvariantError
-from bodega.protocol.tags import TagArray
+from bodega.protocol.records.tags import TagArray
 
 _VALUE_BITS = np.uint64(17)
 _VALUE_MASK = np.uint64(2**17 - 1)

@@ -10,7 +10,7 @@ import numpy as np
 
 from bodega.index.kernel import WordArray, compile_inner_kernel, compile_kernel, mix_word, prefetch
 from bodega.protocol.errors import InvariantError
-from bodega.protocol.tags import TagArray
+from bodega.protocol.records.tags import TagArray
 
 HALF_BITS = np.uint64(32)
 ROW_MASK = np.uint64(2**32 - 1)

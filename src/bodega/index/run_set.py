@@ -31,7 +31,7 @@ from bodega.index.run_format import (
     is_line_valid,
 )
 from bodega.protocol.errors import CorruptionError
-from bodega.protocol.tags import TagArray
+from bodega.protocol.records.tags import TagArray
 
 # The columns of a candidate: a bucket that may hold a tag.
 ADDRESS, SIZE, RUN_INDEX, TAG_INDEX, BUCKET = range(5)

@@ -20,7 +20,7 @@ from bodega.index.resources import RangeReader
 from bodega.index.run_set import RunSet
 from bodega.index.run_store import RunStore
 from bodega.protocol.errors import NotLeaderError, RequestRefusedError
-from bodega.protocol.tags import TagArray
+from bodega.protocol.records.tags import TagArray
 from bodega.runtime.scheduler import Scheduler
 
 # A batch is due when no lookup has joined it for an interval that grows with the number of joining members.

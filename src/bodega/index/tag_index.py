@@ -32,7 +32,7 @@ from bodega.index.sweep import Sweeper
 from bodega.index.transfer import PartitionedRows, export_rows
 from bodega.protocol.errors import CorruptionError, InvariantError, NotLeaderError, check_format_version
 from bodega.protocol.limits import MAX_PAGE_ENTRY_COUNT
-from bodega.protocol.tags import TagArray
+from bodega.protocol.records.tags import TagArray
 from bodega.runtime.disk import Disk, link_or_copy_file
 from bodega.runtime.tasks import run_blocking
 

@@ -33,7 +33,7 @@ from bodega.integrations.model.model_check import check_tensor_names
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import InputError, OutcomeUnknownError
 from bodega.protocol.limits import DEFAULT_MAX_RECORDS
-from bodega.protocol.model_metadata import BUFFER_NAMES_KEY
+from bodega.protocol.model.model_metadata import BUFFER_NAMES_KEY
 from bodega.protocol.tensors import Tensors, view_file
 from bodega.transport.member_router import MemberRouter
 from bodega.transport.tls import bind_to_run, create_runtime

@@ -7,7 +7,7 @@ from bodega.ledger.live_state import LiveState
 from bodega.ledger.statements import DatedStatement, MemberStatements, add_statement, create_account
 from bodega.protocol.errors import InputError
 from bodega.protocol.identity import Peer
-from bodega.protocol.statement_messages import GetAccounts, RunAccounts, StateCounts
+from bodega.protocol.records.statement_messages import GetAccounts, RunAccounts, StateCounts
 from bodega.raft.interface import Leadership
 from bodega.transport.service import ServiceContext
 

@@ -16,15 +16,15 @@ import msgspec
 from bodega.ledger.commands import LoggedCommand, encode_command
 from bodega.ledger.leader.leadership_proxy import LeadershipProxy
 from bodega.ledger.live_state import LiveState
-from bodega.protocol.access_messages import Change, MergeAccessRecords
-from bodega.protocol.backup_messages import ChangeBackupRecord
+from bodega.protocol.access.access_messages import Change, MergeAccessRecords
+from bodega.protocol.access.member_messages import RecordMemberNames
 from bodega.protocol.identity import OPERATOR_ROLES, KeyBinding, Peer
 from bodega.protocol.ledger_messages import RevokeMember, SetNormLimits, SetTopology
-from bodega.protocol.member_messages import RecordMemberNames
 from bodega.protocol.request import Request
 from bodega.protocol.revocations import MIN_NAME_ID
-from bodega.protocol.run_settings import ChangeRunSettings
-from bodega.protocol.steering_messages import SetSchedule
+from bodega.protocol.run.backup_messages import ChangeBackupRecord
+from bodega.protocol.run.run_settings import ChangeRunSettings
+from bodega.protocol.run.steering_messages import SetSchedule
 from bodega.raft.interface import Leadership
 
 MAX_CHANGE_COUNT = 16_384  # The log is part of every checkpoint.

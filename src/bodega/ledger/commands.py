@@ -7,25 +7,25 @@ fields of nested structs, such as Opening: their writers must check the cluster 
 
 import msgspec
 
-from bodega.protocol.access_messages import AccessRecords, Change
-from bodega.protocol.backup_messages import BackupRecord
-from bodega.protocol.curves import Evaluation
+from bodega.protocol.access.access_messages import AccessRecords, Change
 from bodega.protocol.errors import check_format_version
-from bodega.protocol.exclusions import ExclusionPolicy
 from bodega.protocol.ledger_messages import ModelVersion
-from bodega.protocol.outliers import LimitKind, ModelNorms, Outlier
-from bodega.protocol.run_settings import (
+from bodega.protocol.model.outliers import LimitKind, ModelNorms, Outlier
+from bodega.protocol.model.weights import WeightDecision
+from bodega.protocol.records.exclusions import ExclusionPolicy
+from bodega.protocol.records.statement_messages import Statement
+from bodega.protocol.run.backup_messages import BackupRecord
+from bodega.protocol.run.curves import Evaluation
+from bodega.protocol.run.run_settings import (
     RunSettings,
 )
-from bodega.protocol.statement_messages import Statement
-from bodega.protocol.steering import Schedule
+from bodega.protocol.run.steering import Schedule
 from bodega.protocol.topology import Topology
 from bodega.protocol.versions import (
     CLUSTER_VERSION_5,
     CLUSTER_VERSION_6,
     LATEST_CLUSTER_VERSION,
 )
-from bodega.protocol.weights import WeightDecision
 
 # An entry of an earlier version may lack the fields that have defaults.
 COMMAND_FORMAT_VERSION = LATEST_CLUSTER_VERSION

@@ -5,8 +5,8 @@ from collections.abc import Mapping
 from bodega.ledger.commands import AcceptCommand, EvaluationCommand
 from bodega.ledger.held_out_curve import HeldOutPoint, compute_held_out_curve
 from bodega.ledger.live_state import LiveState
-from bodega.protocol.curves import CurveHistory, CurvePoint
 from bodega.protocol.errors import InputError
+from bodega.protocol.run.curves import CurveHistory, CurvePoint
 from bodega.protocol.versions import CLUSTER_VERSION_5
 
 

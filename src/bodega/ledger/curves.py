@@ -9,7 +9,7 @@ from collections.abc import Callable, Collection, Sequence
 
 import msgspec
 
-from bodega.protocol.curves import CurvePoint, Evaluation
+from bodega.protocol.run.curves import CurvePoint, Evaluation
 
 MAX_POINT_COUNT = 512
 MAX_SAMPLED_MEMBER_COUNT = 63

@@ -15,7 +15,6 @@ from bodega.ledger.commands import (
     encode_command,
 )
 from bodega.ledger.live_state import LiveState
-from bodega.protocol import exclusion_messages as messages
 from bodega.protocol.errors import (
     AccessDeniedError,
     ConflictError,
@@ -23,9 +22,10 @@ from bodega.protocol.errors import (
     RequestRefusedError,
     TagKeyMismatchError,
 )
-from bodega.protocol.exclusions import ExclusionPolicy
 from bodega.protocol.identity import Peer
 from bodega.protocol.ledger_messages import ExclusionPolicyChanged, LedgerEvent
+from bodega.protocol.records import exclusion_messages as messages
+from bodega.protocol.records.exclusions import ExclusionPolicy
 from bodega.protocol.timeouts import REFUSAL_RETRY_SECONDS
 from bodega.raft.interface import Leadership
 from bodega.runtime.waiting import ChangeSignal

@@ -6,7 +6,7 @@ from collections.abc import Collection, Sequence
 import msgspec
 
 from bodega.ledger.curves import choose_median, compute_expiry_version
-from bodega.protocol.curves import Evaluation
+from bodega.protocol.run.curves import Evaluation
 
 
 class HeldOutPoint(msgspec.Struct, frozen=True):

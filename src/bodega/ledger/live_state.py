@@ -9,20 +9,20 @@ from bodega.ledger.retained_models import RetainedModels
 from bodega.ledger.statements import MemberStatements
 from bodega.ledger.weights.outliers import OutlierState
 from bodega.ledger.weights.weighting import Sample, Weighting
-from bodega.protocol.access_messages import AccessRecords, Change
-from bodega.protocol.backup_messages import BackupRecord
-from bodega.protocol.contributions import LostLease, MemberTotals
-from bodega.protocol.exclusions import ExclusionPolicies
+from bodega.protocol.access.access_messages import AccessRecords, Change
 from bodega.protocol.history import HistoryMark
 from bodega.protocol.ledger_messages import AcceptedUpdate, LedgerEvent, ModelVersion
-from bodega.protocol.outliers import ModelNorms, Outlier
-from bodega.protocol.run_settings import (
+from bodega.protocol.model.outliers import ModelNorms, Outlier
+from bodega.protocol.model.weights import UpdateWeight
+from bodega.protocol.records.contributions import LostLease, MemberTotals
+from bodega.protocol.records.exclusions import ExclusionPolicies
+from bodega.protocol.run.backup_messages import BackupRecord
+from bodega.protocol.run.run_settings import (
     RunSettings,
 )
-from bodega.protocol.steering import Steering
+from bodega.protocol.run.steering import Steering
 from bodega.protocol.topology import ControlState, Membership, Topology
 from bodega.protocol.versions import CLUSTER_VERSION_4
-from bodega.protocol.weights import UpdateWeight
 
 
 class Session(msgspec.Struct, array_like=True, gc=False):
@@ -98,7 +98,7 @@ class LiveState(msgspec.Struct):
     access_records: AccessRecords = AccessRecords()
     changes: tuple[Change, ...] = ()  # See change_log.py.
     optional_buffer_names: tuple[str, ...] | None = None  # See RaiseClusterVersion.
-    enabled_features: tuple[str, ...] = ()  # See protocol/features.py.
+    enabled_features: tuple[str, ...] = ()  # See protocol/run/features.py.
     member_names: dict[int, str] = {}  # By member number. Never mutated.
     sample_learning_rates: dict[int, float] = {}  # Of `outliers.delta_samples`, where they are known.
     model_norms: ModelNorms | None = None  # See RaiseClusterVersion.

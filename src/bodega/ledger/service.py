@@ -33,11 +33,11 @@ from bodega.ledger.suspensions import commit_suspension, list_suspending_run_ids
 from bodega.ledger.version_schedule import VersionSchedule
 from bodega.migrations.ledger.finalization import load_finalization
 from bodega.protocol import ledger_messages as messages
-from bodega.protocol.backup_messages import ReadLedgerCut
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import CorruptionError, NotLeaderError, RetryableError
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.request import GroupRequest
+from bodega.protocol.run.backup_messages import ReadLedgerCut
 from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.raft.interface import Leadership
 from bodega.runtime.tasks import unwrap_exception_group

@@ -53,7 +53,6 @@ from bodega.ledger.ranges import merge_ranges
 from bodega.ledger.retained_models import add_retained_model
 from bodega.ledger.steering import apply_steering
 from bodega.ledger.weights.update_recorder import MAX_REFUSAL_COUNT, UpdateRecorder, create_update
-from bodega.protocol.contributions import LostLease, MemberTotals
 from bodega.protocol.errors import (
     AccessDeniedError,
     BodegaError,
@@ -76,9 +75,10 @@ from bodega.protocol.ledger_messages import (
     Verdict,
 )
 from bodega.protocol.limits import MAX_COMBINED_EVENT_BYTES
-from bodega.protocol.manifest import RunManifest
-from bodega.protocol.outliers import Outlier
-from bodega.protocol.run_settings import (
+from bodega.protocol.model.outliers import Outlier
+from bodega.protocol.records.contributions import LostLease, MemberTotals
+from bodega.protocol.run.manifest import RunManifest
+from bodega.protocol.run.run_settings import (
     RunSettings,
     apply_changes,
     get_initial_settings,

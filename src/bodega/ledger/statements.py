@@ -4,8 +4,8 @@ import struct
 
 import msgspec
 
-from bodega.protocol.contributions import MemberTotals
-from bodega.protocol.statement_messages import SKETCH_VALUE_COUNT, MemberAccount, Statement
+from bodega.protocol.records.contributions import MemberTotals
+from bodega.protocol.records.statement_messages import SKETCH_VALUE_COUNT, MemberAccount, Statement
 
 MAX_SOURCE_COUNT = 256  # Per member. Beyond it, the smallest source is dropped.
 _MIN_COMPARED_VALUE_COUNT = 4

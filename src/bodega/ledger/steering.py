@@ -4,9 +4,9 @@ import msgspec
 
 from bodega.ledger.commands import PauseCommand, ScheduleCommand
 from bodega.ledger.live_state import LiveState
-from bodega.protocol.manifest import WorkUnit
-from bodega.protocol.steering import MIN_LEARNING_RATE, Directive, Steering
-from bodega.protocol.steering_messages import SteeringReport
+from bodega.protocol.run.manifest import WorkUnit
+from bodega.protocol.run.steering import MIN_LEARNING_RATE, Directive, Steering
+from bodega.protocol.run.steering_messages import SteeringReport
 
 
 def apply_steering(live: LiveState, command: PauseCommand | ScheduleCommand) -> None:

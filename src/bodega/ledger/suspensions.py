@@ -8,7 +8,7 @@ from pathlib import Path
 
 from bodega.ledger.commands import BackupRecordCommand, SuspendExclusionsCommand, encode_command
 from bodega.ledger.live_state import LiveState
-from bodega.protocol.backup_messages import BackupRecord
+from bodega.protocol.run.backup_messages import BackupRecord
 from bodega.raft.interface import Leadership
 from bodega.runtime.paths import match_paths
 

@@ -9,8 +9,8 @@ import collections
 import math
 
 from bodega.ledger.live_state import LiveState
-from bodega.protocol.manifest import Aggregation
-from bodega.protocol.version_cadence import MAX_VERSION_DELAY_SECONDS, count_updates_per_version
+from bodega.protocol.model.version_cadence import MAX_VERSION_DELAY_SECONDS, count_updates_per_version
+from bodega.protocol.run.manifest import Aggregation
 
 _RESOLUTION_SECONDS = 1.0
 _MAX_SAMPLE_COUNT = 100_000  # The age of the oldest update saturates after a day without a version.

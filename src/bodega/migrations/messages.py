@@ -3,7 +3,7 @@
 import msgspec
 
 from bodega.protocol.ledger_messages import ModelVersion
-from bodega.protocol.outliers import ModelNorms
+from bodega.protocol.model.outliers import ModelNorms
 from bodega.protocol.request import OPERATORS, Request
 
 

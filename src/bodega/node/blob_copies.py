@@ -14,7 +14,7 @@ from bodega.protocol.ledger_messages import (
     ListUpdates,
     ModelVersion,
 )
-from bodega.protocol.store_messages import MAX_BATCH_BLOBS, BlobKey
+from bodega.protocol.stores.store_messages import MAX_BATCH_BLOBS, BlobKey
 from bodega.protocol.topology import ProcessRole, Topology
 from bodega.transport.blobs import find_blobs, locate_blobs
 from bodega.transport.router import CALL_TIMEOUT_SECONDS, Router

@@ -7,8 +7,8 @@ answer shows that, whatever else a claim holds. So while many members lose, thei
 import collections
 
 from bodega.protocol.limits import MAX_CLAIM_TAGS
+from bodega.protocol.records.tags import TAG_BYTES
 from bodega.protocol.shard_messages import ClaimResult
-from bodega.protocol.tags import TAG_BYTES
 from bodega.transport.credits import CallQueue, CreditPool
 
 _RUNNING_CLAIM_BYTES = 2 * 2**20  # Per shard.

@@ -27,7 +27,7 @@ from bodega.node.parameter_record import (
 from bodega.node.run_identity import claim_store_directory
 from bodega.protocol.errors import BodegaError, RequestRefusedError
 from bodega.protocol.identity import Peer
-from bodega.protocol.run_parameters import (
+from bodega.protocol.run.run_parameters import (
     CompareClusterFile,
     GetRunParameters,
     ParameterReport,

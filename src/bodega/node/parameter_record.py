@@ -11,8 +11,8 @@ from bodega.node import layout
 from bodega.node.run_identity import check_stored_run, read_run_ids
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import CorruptionError, InputError
-from bodega.protocol.manifest import RunManifest, TensorSpec
-from bodega.protocol.run_parameters import RunParameters, check_run_parameters, compute_run_parameters
+from bodega.protocol.run.manifest import RunManifest, TensorSpec
+from bodega.protocol.run.run_parameters import RunParameters, check_run_parameters, compute_run_parameters
 from bodega.protocol.topology import ProcessRole
 from bodega.runtime.checked_file import read_checked_file, write_checked_file
 from bodega.runtime.config_file import read_config_file

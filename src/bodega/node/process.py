@@ -29,7 +29,7 @@ from bodega.node.server import ServerProcess
 from bodega.node.start_refusals import publish_refusal
 from bodega.protocol.errors import BodegaError, InputError
 from bodega.protocol.identity import Role, TlsIdentity
-from bodega.protocol.run_parameters import ConfigMismatchError
+from bodega.protocol.run.run_parameters import ConfigMismatchError
 from bodega.runtime.loop_executor import LoopExecutor
 from bodega.runtime.tasks import list_leaf_errors
 from bodega.transport.certificate_renewal import run_renewals

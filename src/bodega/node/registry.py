@@ -19,9 +19,7 @@ from bodega.node.surplus_replicas import delete_surplus_replicas
 from bodega.node.topology_controller import TopologyController, TopologyControllerSettings
 from bodega.node.topology_discovery import TopologyDiscovery
 from bodega.node.topology_restore import reconcile_topologies
-from bodega.protocol.access_messages import CertifyNewKey, RenewCertificate, RevokeOldKeys
-from bodega.protocol.attestations import SignAttestation
-from bodega.protocol.curves import ReportEvaluation
+from bodega.protocol.access.access_messages import CertifyNewKey, RenewCertificate, RevokeOldKeys
 from bodega.protocol.errors import (
     AccessDeniedError,
     CorruptionError,
@@ -40,8 +38,10 @@ from bodega.protocol.process_messages import (
     GroupStatus,
     StateDigest,
 )
+from bodega.protocol.records.attestations import SignAttestation
 from bodega.protocol.relay_messages import RelayLedgerRequest
 from bodega.protocol.request import GroupRequest, Request
+from bodega.protocol.run.curves import ReportEvaluation
 from bodega.protocol.shard_messages import ClaimTags
 from bodega.protocol.topology import LEDGER_GROUP, ProcessRole, parse_shard_group
 from bodega.raft.errors import is_damage_error

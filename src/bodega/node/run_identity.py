@@ -11,7 +11,7 @@ from pathlib import Path
 from bodega.node.layout import GROUPS_DIRECTORY_NAME
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import CorruptionError, InputError
-from bodega.protocol.run_parameters import ConfigMismatchError
+from bodega.protocol.run.run_parameters import ConfigMismatchError
 from bodega.raft.segments import SegmentStore, read_metadata
 from bodega.raft.settings import RaftSettings
 from bodega.raft.storage import ReplicaDirectory

@@ -21,7 +21,6 @@ from bodega.node.run_identity import check_stored_run
 from bodega.node.self_check import SelfCheck
 from bodega.node.start_refusals import ReportedRefusals, clear_refusal
 from bodega.node.status_poll import AUDIT_REFUSAL_MESSAGE
-from bodega.protocol.bulk_messages import BulkTicket, IssueBulkTicket
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import ConflictError, InputError, RequestRefusedError
 from bodega.protocol.health_messages import AvoidNode, Defect, FindLeaders, GetSyncSeconds, HealthReport
@@ -36,8 +35,9 @@ from bodega.protocol.process_messages import (
     ProcessStatus,
     SetDrained,
 )
-from bodega.protocol.run_parameters import CompareClusterFile, GetRunParameters, ReportStartRefusal
-from bodega.protocol.store_messages import ReadChunks
+from bodega.protocol.run.run_parameters import CompareClusterFile, GetRunParameters, ReportStartRefusal
+from bodega.protocol.stores.bulk_messages import BulkTicket, IssueBulkTicket
+from bodega.protocol.stores.store_messages import ReadChunks
 from bodega.protocol.topology import ControlState, ProcessRole, Topology
 from bodega.protocol.versions import CLUSTER_VERSION_6, LATEST_CLUSTER_VERSION, RELEASE
 from bodega.runtime.environment import Runtime

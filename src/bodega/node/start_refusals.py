@@ -10,7 +10,7 @@ from pathlib import Path
 from bodega.node.layout import get_refusal_path
 from bodega.protocol.errors import AccessDeniedError
 from bodega.protocol.identity import Peer
-from bodega.protocol.run_parameters import MAX_REFUSAL_LENGTH, ReportStartRefusal
+from bodega.protocol.run.run_parameters import MAX_REFUSAL_LENGTH, ReportStartRefusal
 from bodega.protocol.topology import LEDGER_GROUP
 from bodega.transport.router import Router
 

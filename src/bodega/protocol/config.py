@@ -6,9 +6,9 @@ import msgspec
 
 from bodega.protocol.addresses import choose_listen_address
 from bodega.protocol.errors import InputError
-from bodega.protocol.exclusions import ExclusionPolicy
 from bodega.protocol.identity import TlsIdentity
-from bodega.protocol.manifest import RunManifest, TensorSpec
+from bodega.protocol.records.exclusions import ExclusionPolicy
+from bodega.protocol.run.manifest import RunManifest, TensorSpec
 from bodega.protocol.topology import Topology
 
 CONFIG_FORMAT_VERSION = 1

@@ -9,7 +9,7 @@ from collections.abc import Callable
 import blake3
 
 from bodega.protocol.blobs import SHA256_BYTES
-from bodega.protocol.buffers import BlobData, wrap_buffer
+from bodega.protocol.stores.buffers import BlobData, wrap_buffer
 
 _BLAKE3_PREFIX = b"\x03"
 

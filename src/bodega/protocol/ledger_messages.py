@@ -7,8 +7,6 @@ from typing import TYPE_CHECKING, Annotated, Any, ClassVar, TypeAlias
 
 import msgspec
 
-from bodega.protocol.anchors import Anchor, StoredSlice, locate_slices
-from bodega.protocol.backlog_reports import BacklogReport, SessionBacklog
 from bodega.protocol.blobs import (
     SHA256_BYTES,
     BlobKind,
@@ -17,14 +15,17 @@ from bodega.protocol.blobs import (
     format_model_blob_name,
     format_update_blob_name,
 )
-from bodega.protocol.contributions import LostLease, MemberTotals
 from bodega.protocol.errors import ErrorBody
-from bodega.protocol.exclusions import ExclusionPolicy
-from bodega.protocol.features import FeatureName, FeatureNames, ReleaseName
 from bodega.protocol.history import START_MARK, HistoryMark
 from bodega.protocol.identity import Role
 from bodega.protocol.limits import MAX_UPDATE_RECORDS
-from bodega.protocol.outliers import Limit, LimitKind, ModelNorms, NormLimits, Outlier
+from bodega.protocol.model.anchors import Anchor, StoredSlice, locate_slices
+from bodega.protocol.model.backlog_reports import BacklogReport, SessionBacklog
+from bodega.protocol.model.outliers import Limit, LimitKind, ModelNorms, NormLimits, Outlier
+from bodega.protocol.model.sampled_blocks import SAMPLE_DIVISORS, Sampling
+from bodega.protocol.model.weights import UpdateWeight
+from bodega.protocol.records.contributions import LostLease, MemberTotals
+from bodega.protocol.records.exclusions import ExclusionPolicy
 from bodega.protocol.request import (
     EVERYONE,
     MEMBERS,
@@ -37,13 +38,12 @@ from bodega.protocol.request import (
     UpdateId,
     WaitSeconds,
 )
-from bodega.protocol.sampled_blocks import SAMPLE_DIVISORS, Sampling
+from bodega.protocol.run.features import FeatureName, FeatureNames, ReleaseName
+from bodega.protocol.run.steering import Directive
 from bodega.protocol.shard_messages import ClaimReceipt
-from bodega.protocol.steering import Directive
-from bodega.protocol.store_messages import BlobKey
+from bodega.protocol.stores.store_messages import BlobKey
 from bodega.protocol.topology import LEDGER_GROUP, ControlState, ProcessInfo, Topology
 from bodega.protocol.versions import LATEST_CLUSTER_VERSION, UNREPORTED_RELEASE
-from bodega.protocol.weights import UpdateWeight
 
 CertificateChain: TypeAlias = Annotated[str, msgspec.Meta(max_length=16_384)]  # PEM.
 if TYPE_CHECKING:  # A sender sets any value, and a receiver gets its encoding.

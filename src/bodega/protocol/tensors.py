@@ -18,12 +18,12 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from bodega.protocol.buffers import BlobData, BufferList, wrap_buffer
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import TensorSpec
-from bodega.protocol.quantization import BLOCK_DTYPES, compute_block_norm, count_blocks
-from bodega.protocol.rotated_blocks import MAX_SCALE, is_rotated
-from bodega.protocol.sampled_blocks import SAMPLE_DIVISORS, UNSAMPLED, Sampling
+from bodega.protocol.model.quantization import BLOCK_DTYPES, compute_block_norm, count_blocks
+from bodega.protocol.model.rotated_blocks import MAX_SCALE, is_rotated
+from bodega.protocol.model.sampled_blocks import SAMPLE_DIVISORS, UNSAMPLED, Sampling
+from bodega.protocol.run.manifest import TensorSpec
+from bodega.protocol.stores.buffers import BlobData, BufferList, wrap_buffer
 
 Tensors: TypeAlias = dict[str, NDArray[Any]]
 TensorBuffer: TypeAlias = bytes | bytearray | memoryview | mmap.mmap

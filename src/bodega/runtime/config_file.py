@@ -10,8 +10,8 @@ import msgspec
 
 from bodega.protocol.config import CONFIG_FORMAT_VERSION, LATEST_CONFIG_FORMAT_VERSION
 from bodega.protocol.errors import InputError, check_format_version
-from bodega.protocol.manifest import TensorSpec
-from bodega.protocol.model_metadata import decode_compressed, encode_compressed
+from bodega.protocol.model.model_metadata import decode_compressed, encode_compressed
+from bodega.protocol.run.manifest import TensorSpec
 from bodega.runtime.disk import Disk
 from bodega.runtime.paths import path_exists
 from bodega.runtime.temporary_files import open_output_file

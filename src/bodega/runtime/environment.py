@@ -6,8 +6,8 @@ import time
 from collections.abc import Callable
 from typing import Any, TypeAlias
 
-from bodega.protocol.buffers import BlobData
 from bodega.protocol.request import Request
+from bodega.protocol.stores.buffers import BlobData
 from bodega.runtime.disk import Disk
 from bodega.runtime.network import Network
 

@@ -5,8 +5,8 @@ import struct
 from collections.abc import Callable
 from typing import Protocol
 
-from bodega.protocol.bulk_messages import BulkTicket
 from bodega.protocol.identity import LedgerKeys, Peer
+from bodega.protocol.stores.bulk_messages import BulkTicket
 from bodega.protocol.topology import ProcessInfo
 
 ProtocolFactory = Callable[[], asyncio.Protocol]

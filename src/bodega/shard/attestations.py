@@ -6,7 +6,10 @@ import numpy as np
 
 from bodega.index.kernel import WordArray
 from bodega.index.memtable import Chunk
-from bodega.protocol.attestations import (
+from bodega.protocol.errors import RequestRefusedError
+from bodega.protocol.identity import Peer
+from bodega.protocol.limits import MAX_CLAIM_TAGS
+from bodega.protocol.records.attestations import (
     AttestedBatch,
     AttestTags,
     BatchReceipt,
@@ -14,11 +17,8 @@ from bodega.protocol.attestations import (
     Inclusion,
     hash_batch,
 )
-from bodega.protocol.errors import RequestRefusedError
-from bodega.protocol.identity import Peer
-from bodega.protocol.limits import MAX_CLAIM_TAGS
+from bodega.protocol.records.tags import TagArray, find_tag_indexes
 from bodega.protocol.shard_messages import WaitUntilSaved
-from bodega.protocol.tags import TagArray, find_tag_indexes
 from bodega.protocol.timeouts import POSITION_WAIT_SECONDS
 from bodega.runtime.tasks import run_blocking
 from bodega.shard.leader import ShardLeader

@@ -14,8 +14,8 @@ import msgspec
 
 from bodega.index.kernel import WordArray
 from bodega.protocol.errors import OutcomeUnknownError
+from bodega.protocol.records.tags import TAG_BYTES
 from bodega.protocol.shard_messages import ClaimResult, ClaimTags
-from bodega.protocol.tags import TAG_BYTES
 from bodega.shard.settings import ShardSettings
 
 _BATCH_CLAIM_COUNT = 24

@@ -15,8 +15,8 @@ from bodega.index.row_table import (
     prefetch_group,
 )
 from bodega.protocol.limits import MAX_CLAIM_TAGS
+from bodega.protocol.records.tags import TagArray
 from bodega.protocol.shard_messages import TagState
-from bodega.protocol.tags import TagArray
 
 # Any other value is that of a claimed tag: its claim's id, shifted, plus its position in the claim.
 UNCLAIMED_VALUE = 0

@@ -18,8 +18,8 @@ import numpy.typing as npt
 from bodega.index.kernel import WordArray, view_read_only
 from bodega.index.row_table import RowTable
 from bodega.index.tag_index import TagIndex
+from bodega.protocol.records.tags import TAG_BYTES, TagArray, decode_tags
 from bodega.protocol.shard_messages import TagState
-from bodega.protocol.tags import TAG_BYTES, TagArray, decode_tags
 from bodega.runtime.waiting import ChangeSignal
 from bodega.shard.claim_kernels import DONE_VALUE, POSITION_BITS, UNCLAIMED_VALUE, claim_tags
 from bodega.shard.settings import ShardSettings

@@ -15,7 +15,7 @@ from bodega.index.direct_reader import IntegerArray
 from bodega.index.kernel import WordArray, compile_inner_kernel, compile_kernel, prefetch, view_read_only
 from bodega.index.row_table import HALF_BITS, compute_hashes
 from bodega.index.tag_index import TagIndex
-from bodega.protocol.tags import TAG_BYTES, TagArray
+from bodega.protocol.records.tags import TAG_BYTES, TagArray
 from bodega.shard.claim_kernels import DONE_VALUE
 
 _WAY_COUNT = 4

@@ -1,7 +1,7 @@
 """Serves the done tags of a range of updates to a backup."""
 
-from bodega.protocol.backup_messages import DoneTagPage, ReadDoneTags
 from bodega.protocol.errors import RequestRefusedError
+from bodega.protocol.run.backup_messages import DoneTagPage, ReadDoneTags
 from bodega.protocol.shard_messages import WaitUntilSaved
 from bodega.protocol.timeouts import POSITION_WAIT_SECONDS
 from bodega.shard.leader import ShardLeader

@@ -12,7 +12,8 @@ import numpy as np
 
 from bodega.protocol import limits
 from bodega.protocol.errors import AccessDeniedError, QuotaExceededError, RequestRefusedError
-from bodega.protocol.exclusion_messages import (
+from bodega.protocol.identity import Peer
+from bodega.protocol.records.exclusion_messages import (
     CountExclusions,
     ExcludeTags,
     ExclusionCount,
@@ -22,10 +23,9 @@ from bodega.protocol.exclusion_messages import (
     HasExcludedClaims,
     ReadExcludedTags,
 )
-from bodega.protocol.exclusions import compute_shard_quota
-from bodega.protocol.identity import Peer
+from bodega.protocol.records.exclusions import compute_shard_quota
+from bodega.protocol.records.tags import TagArray, decode_tags, select_distinct_tags
 from bodega.protocol.shard_messages import LookUpTags, TagState, WaitUntilSaved
-from bodega.protocol.tags import TagArray, decode_tags, select_distinct_tags
 from bodega.protocol.timeouts import POSITION_WAIT_SECONDS
 from bodega.raft.interface import Leadership
 from bodega.shard.exclusions import MemberTagSet, ReportFlag

@@ -13,8 +13,8 @@ import numpy.typing as npt
 from bodega.index.kernel import view_read_only
 from bodega.index.row_table import RowTable
 from bodega.protocol.errors import AccessDeniedError, BodegaError, ConflictError, QuotaExceededError
-from bodega.protocol.exclusions import ExclusionPolicy, MemberExclusions
-from bodega.protocol.tags import TagArray, decode_tags
+from bodega.protocol.records.exclusions import ExclusionPolicy, MemberExclusions
+from bodega.protocol.records.tags import TagArray, decode_tags
 
 
 class ReportFlag(enum.IntEnum):

@@ -10,7 +10,7 @@ from operator import attrgetter
 
 import msgspec
 
-from bodega.protocol.tags import TAG_BYTES, TagArray, decode_tags
+from bodega.protocol.records.tags import TAG_BYTES, TagArray, decode_tags
 from bodega.shard.freed_set import FreedTagSet
 from bodega.shard.settings import ShardSettings
 from bodega.shard.state import Session

@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 import numpy.typing as npt
 
-from bodega.protocol.tags import TagArray
+from bodega.protocol.records.tags import TagArray
 
 _MAX_TAG_COUNT = 2**24  # 128 MiB, which is half of what the tags took while they were claimed.
 _MAX_MERGED_TAG_COUNT = 2**20  # Bounds the time for which a merge blocks the event loop.

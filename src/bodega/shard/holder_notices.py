@@ -19,8 +19,8 @@ from bodega.index.registrant_values import SHARED_VALUE
 from bodega.index.run_format import LOW_HALF
 from bodega.index.tag_index import TagIndex
 from bodega.protocol.limits import MAX_FREED_FINGERPRINTS
+from bodega.protocol.records.tags import TagArray, compute_fingerprints
 from bodega.protocol.shard_messages import FreedTagPage, ListFreedTags, TagState
-from bodega.protocol.tags import TagArray, compute_fingerprints
 from bodega.raft.interface import Leadership
 from bodega.shard.claim_table import ClaimTable
 from bodega.shard.expiry_log import ExpiryLog

@@ -32,6 +32,7 @@ from bodega.protocol.errors import (
 from bodega.protocol.history import HistoryMark
 from bodega.protocol.identity import Peer, get_registrant_value
 from bodega.protocol.receipts import sign_claims
+from bodega.protocol.records.tags import TAG_BYTES, TagArray, decode_tags
 from bodega.protocol.shard_messages import (
     ClaimReceipt,
     ClaimResult,
@@ -44,7 +45,6 @@ from bodega.protocol.shard_messages import (
     TagState,
     WaitUntilSaved,
 )
-from bodega.protocol.tags import TAG_BYTES, TagArray, decode_tags
 from bodega.protocol.versions import CLUSTER_VERSION_6
 from bodega.raft.interface import Leadership
 from bodega.runtime.waiting import ChangeSignal

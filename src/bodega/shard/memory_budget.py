@@ -19,7 +19,7 @@ from collections.abc import Callable
 
 from bodega.index.resources import CacheLimits
 from bodega.index.tag_index import TagIndex
-from bodega.protocol.tags import TAG_BYTES
+from bodega.protocol.records.tags import TAG_BYTES
 from bodega.shard.storage import ShardStorage
 from bodega.shard.successor_cache import TABLE_BYTES_PER_ROW, SuccessorTable
 

@@ -17,8 +17,8 @@ from bodega.index.registrant_values import SHARED_VALUE
 from bodega.index.run_set import PartialLookup
 from bodega.index.tag_index import TagIndex
 from bodega.protocol.limits import MAX_REGISTER_TAGS
+from bodega.protocol.records.tags import TagArray
 from bodega.protocol.shard_messages import Sharing, TagState
-from bodega.protocol.tags import TagArray
 from bodega.transport.call_times import current_request_suspender
 
 _MAX_DELAY_SECONDS = 0.25

@@ -11,8 +11,6 @@ import msgspec
 
 from bodega.index.resources import IndexResources
 from bodega.index.tag_index import IndexSettings
-from bodega.protocol.attestations import AttestTags
-from bodega.protocol.backup_messages import ReadDoneTags
 from bodega.protocol.errors import (
     BodegaError,
     ConflictError,
@@ -23,7 +21,10 @@ from bodega.protocol.errors import (
 )
 from bodega.protocol.gateway_messages import ShardCursor, ShardEvents
 from bodega.protocol.identity import Peer
+from bodega.protocol.records.attestations import AttestTags
+from bodega.protocol.records.takeover_messages import CountTakeovers
 from bodega.protocol.request import GroupRequest
+from bodega.protocol.run.backup_messages import ReadDoneTags
 from bodega.protocol.shard_messages import (
     ClaimTags,
     CountDoneTags,
@@ -34,7 +35,6 @@ from bodega.protocol.shard_messages import (
     RegisterTags,
     WaitUntilSaved,
 )
-from bodega.protocol.takeover_messages import CountTakeovers
 from bodega.protocol.topology import format_shard_group
 from bodega.raft.interface import Leadership
 from bodega.runtime.tasks import unwrap_exception_group

@@ -10,7 +10,7 @@ import collections
 import numpy as np
 
 from bodega.index.kernel import WordArray
-from bodega.protocol.tags import SHARING_HINT_DTYPE, TagArray, compute_fingerprints
+from bodega.protocol.records.tags import SHARING_HINT_DTYPE, TagArray, compute_fingerprints
 
 _RETENTION_SECONDS = 3.0  # A gateway polls at least once a second.
 _MAX_REPLY_BYTES = 2**18

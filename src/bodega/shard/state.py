@@ -26,7 +26,7 @@ from bodega.protocol.ledger_messages import (
     SessionOpened,
     UpdateAccepted,
 )
-from bodega.protocol.tags import TAG_BYTES, TagArray, decode_tags
+from bodega.protocol.records.tags import TAG_BYTES, TagArray, decode_tags
 from bodega.shard.exclusions import ShardExclusions
 
 

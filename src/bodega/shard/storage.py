@@ -17,8 +17,8 @@ from bodega.index.kernel import WordArray
 from bodega.index.resources import IndexResources
 from bodega.index.tag_index import IndexKind, IndexManifest, IndexSettings, TagIndex
 from bodega.protocol.errors import CorruptionError
+from bodega.protocol.records.tags import TAG_BYTES, TagArray
 from bodega.protocol.shard_messages import CountDoneTags, DoneCounts
-from bodega.protocol.tags import TAG_BYTES, TagArray
 from bodega.runtime.checked_file import (
     read_checked_file,
     verify_checked_file,

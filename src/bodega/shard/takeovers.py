@@ -5,9 +5,9 @@ from collections.abc import Awaitable, Callable
 
 import numpy as np
 
+from bodega.protocol.records.tags import TagArray, decode_tags
+from bodega.protocol.records.takeover_messages import TakeoverCounts
 from bodega.protocol.shard_messages import TagState
-from bodega.protocol.tags import TagArray, decode_tags
-from bodega.protocol.takeover_messages import TakeoverCounts
 from bodega.shard.state import Session
 
 _SAMPLE_TAG_COUNT = 32  # Of one session.

@@ -4,7 +4,7 @@ import numpy as np
 
 from bodega.index import warmup as index_warmup
 from bodega.index.row_table import RowTable
-from bodega.protocol.tags import TAG_BYTES, decode_tags
+from bodega.protocol.records.tags import TAG_BYTES, decode_tags
 from bodega.shard import done_cache
 from bodega.shard.claim_kernels import claim_tags, find_foreign_tag
 from bodega.shard.registration import classify_tags

@@ -5,7 +5,7 @@ import asyncio
 from bodega.protocol.errors import AccessDeniedError, QuotaExceededError, RequestRefusedError
 from bodega.protocol.identity import Peer
 from bodega.protocol.ledger_messages import GetSessionOwner
-from bodega.protocol.store_messages import BlobKey
+from bodega.protocol.stores.store_messages import BlobKey
 from bodega.store.blob_format import BlobInfo
 from bodega.store.blob_storage import BlobStorage
 from bodega.store.collector import Collector

@@ -17,7 +17,7 @@ import msgspec
 import xxhash
 
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
-from bodega.protocol.store_messages import BlobKey
+from bodega.protocol.stores.store_messages import BlobKey
 from bodega.runtime.disk import DIRECT_BLOCK_BYTES
 from bodega.store.direct_io import read_at
 

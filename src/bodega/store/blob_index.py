@@ -3,7 +3,7 @@
 import collections
 from pathlib import Path
 
-from bodega.protocol.store_messages import BlobKey
+from bodega.protocol.stores.store_messages import BlobKey
 from bodega.store.blob_format import StoredBlob
 
 

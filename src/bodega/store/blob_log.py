@@ -9,7 +9,7 @@ import os
 from pathlib import Path
 from typing import NamedTuple
 
-from bodega.protocol.store_messages import MAX_BATCH_BYTES
+from bodega.protocol.stores.store_messages import MAX_BATCH_BYTES
 from bodega.runtime.disk import Disk
 from bodega.store.blob_format import BlobInfo, StoredBlob, compute_checksum, encode_record_prefix
 from bodega.store.blob_index import BlobIndex

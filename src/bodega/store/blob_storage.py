@@ -11,13 +11,13 @@ from typing import NoReturn
 
 import msgspec
 
-from bodega.protocol.blob_sizes import compute_max_update_bytes
 from bodega.protocol.digests import hash_blob
 from bodega.protocol.errors import CorruptionError, InputError, RequestRefusedError
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES, MAX_BLOB_RANGE_BYTES
-from bodega.protocol.manifest import TensorSpec
-from bodega.protocol.model_metadata import restrict_buffers
-from bodega.protocol.store_messages import MAX_BATCH_BYTES, BlobKey
+from bodega.protocol.model.blob_sizes import compute_max_update_bytes
+from bodega.protocol.model.model_metadata import restrict_buffers
+from bodega.protocol.run.manifest import TensorSpec
+from bodega.protocol.stores.store_messages import MAX_BATCH_BYTES, BlobKey
 from bodega.protocol.tensors import ACCEPTED_UPDATE_RULES, UpdateRules, UpdateValidator
 from bodega.runtime.checked_file import read_checked_file, write_checked_file
 from bodega.runtime.disk import Disk

@@ -4,7 +4,7 @@ import contextlib
 
 from bodega.protocol.blobs import BlobLocation
 from bodega.protocol.errors import BodegaError
-from bodega.protocol.store_messages import BlobChunk, ReadChunk
+from bodega.protocol.stores.store_messages import BlobChunk, ReadChunk
 from bodega.transport.bulk.payloads import MIN_PAYLOAD_BYTES
 from bodega.transport.router import Router
 from bodega.transport.store_choice import ReadSources, find_zone_cache

@@ -9,7 +9,7 @@ from collections.abc import Callable, Collection, Coroutine
 from typing import Any, TypeAlias
 
 from bodega.protocol.blobs import BlobKind, ParsedBlobName
-from bodega.protocol.store_messages import BlobChunk, BlobKey
+from bodega.protocol.stores.store_messages import BlobChunk, BlobKey
 
 ChunkKey: TypeAlias = tuple[BlobKey, int]  # With the chunk's offset.
 

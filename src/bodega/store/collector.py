@@ -21,7 +21,7 @@ from bodega.protocol.history import START_MARK
 from bodega.protocol.ledger_messages import AcceptedUpdate, GetBlobRetention, GetModelVersion, ModelVersion
 from bodega.protocol.limits import DOWNLOAD_TIMEOUT_SECONDS
 from bodega.protocol.process_messages import MIN_PARTITION_SECONDS
-from bodega.protocol.store_messages import BlobKey
+from bodega.protocol.stores.store_messages import BlobKey
 from bodega.protocol.timeouts import FAILOVER_SECONDS
 from bodega.protocol.topology import ProcessRole
 from bodega.runtime.batch_interval import compute_batch_delay

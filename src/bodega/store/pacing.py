@@ -13,10 +13,10 @@ from typing import Any
 
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES, MAX_BLOB_RANGE_BYTES
+from bodega.protocol.model.version_cadence import count_updates_per_version
 from bodega.protocol.process_messages import RequestCredit
 from bodega.protocol.request import Request
-from bodega.protocol.store_messages import ReadChunk, ReadChunks, ReadRange, ReadRanges
-from bodega.protocol.version_cadence import count_updates_per_version
+from bodega.protocol.stores.store_messages import ReadChunk, ReadChunks, ReadRange, ReadRanges
 from bodega.store.collector import Collector
 from bodega.transport.service import ServiceContext
 

@@ -8,7 +8,7 @@ import msgspec
 
 from bodega.protocol.errors import RequestRefusedError
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
-from bodega.protocol.upload_messages import Norms, ReplicateChunks, UploadChunk, UploadProgress
+from bodega.protocol.stores.upload_messages import Norms, ReplicateChunks, UploadChunk, UploadProgress
 from bodega.runtime.fair_queue import FairQueue
 from bodega.store.group_commit import delay_next_batch
 from bodega.store.settings import StoreSettings

@@ -11,8 +11,6 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 from bodega.protocol.blobs import DIFFERENCE_KINDS, BlobKind, BlobLocation, ParsedBlobName, parse_blob_name
-from bodega.protocol.buffers import BufferList
-from bodega.protocol.cache_messages import CacheKeys, GetCacheKeys, ReadCacheObject
 from bodega.protocol.errors import (
     AccessDeniedError,
     BodegaError,
@@ -24,7 +22,9 @@ from bodega.protocol.errors import (
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.ledger_messages import ModelVersion
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES, MAX_BLOB_RANGE_BYTES
-from bodega.protocol.store_messages import (
+from bodega.protocol.stores.buffers import BufferList
+from bodega.protocol.stores.cache_messages import CacheKeys, GetCacheKeys, ReadCacheObject
+from bodega.protocol.stores.store_messages import (
     BlobChunk,
     BlobParts,
     BlobRange,

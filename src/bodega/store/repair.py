@@ -8,12 +8,12 @@ from collections.abc import Iterator
 
 import msgspec
 
-from bodega.protocol.blob_sizes import compute_batch_size
 from bodega.protocol.blobs import BlobLocation, parse_blob_name
 from bodega.protocol.errors import BodegaError, NotFoundError, RetryableError
 from bodega.protocol.ledger_messages import ModelVersion
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
-from bodega.protocol.store_messages import BlobChunk, BlobKey, BlobRange
+from bodega.protocol.model.blob_sizes import compute_batch_size
+from bodega.protocol.stores.store_messages import BlobChunk, BlobKey, BlobRange
 from bodega.protocol.topology import Topology
 from bodega.store.blob_format import BlobInfo
 from bodega.store.blob_storage import BlobStorage

@@ -15,12 +15,12 @@ from collections.abc import Iterable, Iterator
 from typing import Any
 
 from bodega.protocol.blobs import BlobReceipt
-from bodega.protocol.buffers import BufferList
 from bodega.protocol.errors import BodegaError, RequestRefusedError
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
-from bodega.protocol.store_messages import BlobKey
+from bodega.protocol.stores.buffers import BufferList
+from bodega.protocol.stores.store_messages import BlobKey
+from bodega.protocol.stores.upload_messages import UploadChunk, UploadProgress
 from bodega.protocol.topology import Topology
-from bodega.protocol.upload_messages import UploadChunk, UploadProgress
 from bodega.protocol.versions import CLUSTER_VERSION_6
 from bodega.runtime.waiting import ChangeSignal
 from bodega.store.blob_format import BlobInfo

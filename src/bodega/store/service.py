@@ -2,17 +2,17 @@
 
 import asyncio
 
-from bodega.protocol.blob_sizes import estimate_update_bytes
 from bodega.protocol.errors import (
     RequestRefusedError,
 )
 from bodega.protocol.identity import Peer
-from bodega.protocol.model_metadata import create_update_schema
-from bodega.protocol.store_messages import (
+from bodega.protocol.model.blob_sizes import estimate_update_bytes
+from bodega.protocol.model.model_metadata import create_update_schema
+from bodega.protocol.stores.store_messages import (
     CheckBlob,
     FindBlobs,
 )
-from bodega.protocol.upload_messages import ReplicateChunks, UploadChunk
+from bodega.protocol.stores.upload_messages import ReplicateChunks, UploadChunk
 from bodega.store.admission import Admission
 from bodega.store.blob_index import BlobIndex
 from bodega.store.blob_storage import BlobStorage

@@ -5,9 +5,9 @@ Only the publication of a version frees updates, so every other write leaves roo
 
 from collections.abc import Callable
 
-from bodega.protocol.blob_sizes import estimate_update_bytes, estimate_version_bytes
 from bodega.protocol.config import NodeConfig
-from bodega.protocol.encodings import get_upload_encoding
+from bodega.protocol.model.blob_sizes import estimate_update_bytes, estimate_version_bytes
+from bodega.protocol.model.encodings import get_upload_encoding
 from bodega.protocol.topology import Topology
 from bodega.store.settings import StoreSettings
 from bodega.store.version_share import MIN_COPY_COUNT, compute_version_share

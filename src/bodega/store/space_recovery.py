@@ -3,7 +3,7 @@
 import asyncio
 
 from bodega.protocol.blobs import parse_blob_name
-from bodega.protocol.store_messages import BlobKey
+from bodega.protocol.stores.store_messages import BlobKey
 from bodega.store.admission import Admission
 from bodega.store.blob_storage import BlobStorage
 from bodega.store.collector import Collector

@@ -8,7 +8,7 @@ import asyncio
 import logging
 from pathlib import Path
 
-from bodega.protocol.store_messages import BlobKey
+from bodega.protocol.stores.store_messages import BlobKey
 from bodega.store.blob_format import has_read_error
 from bodega.store.blob_storage import BlobStorage, SuspectFile
 from bodega.store.collector import Collector

@@ -18,10 +18,10 @@ from bodega.protocol.errors import (
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.ledger_messages import AcceptMemberUpdate
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
-from bodega.protocol.manifest import Aggregation
 from bodega.protocol.receipts import sign_blob
+from bodega.protocol.run.manifest import Aggregation
+from bodega.protocol.stores.upload_messages import ReplicateChunks, UploadChunk, UploadProgress
 from bodega.protocol.tensors import UpdateRules
-from bodega.protocol.upload_messages import ReplicateChunks, UploadChunk, UploadProgress
 from bodega.protocol.versions import CLUSTER_VERSION_6
 from bodega.store.admission import Admission
 from bodega.store.blob_format import BlobInfo

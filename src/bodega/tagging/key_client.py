@@ -6,9 +6,9 @@ import logging
 import math
 from typing import NamedTuple
 
+from bodega.protocol.access.key_messages import ELEMENT_BYTES, EvaluateElements
 from bodega.protocol.errors import BodegaError, InputError, QuotaExceededError, RetryableError
 from bodega.protocol.health_messages import Ping
-from bodega.protocol.key_messages import ELEMENT_BYTES, EvaluateElements
 from bodega.protocol.limits import CALL_TIMEOUT_SECONDS
 from bodega.protocol.topology import ProcessRole
 from bodega.transport.router import Router

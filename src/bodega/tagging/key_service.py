@@ -13,10 +13,10 @@ from typing import Annotated, Literal, TypeAlias
 
 import msgspec
 
+from bodega.protocol.access.key_messages import ELEMENT_BYTES, EvaluateElements, GetRemainingQuota
 from bodega.protocol.errors import InputError, InvariantError, QuotaExceededError, RequestRefusedError
 from bodega.protocol.identity import Peer
-from bodega.protocol.key_messages import ELEMENT_BYTES, EvaluateElements, GetRemainingQuota
-from bodega.protocol.manifest import TagScheme
+from bodega.protocol.run.manifest import TagScheme
 from bodega.runtime.paths import path_exists
 from bodega.runtime.tasks import unwrap_exception_group
 from bodega.tagging import libsodium

@@ -14,8 +14,8 @@ import numpy as np
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 from bodega.protocol.errors import TagKeyMismatchError
-from bodega.protocol.manifest import Normalization, TagManifest, TagScheme
-from bodega.protocol.tags import TagArray, decode_tags
+from bodega.protocol.records.tags import TagArray, decode_tags
+from bodega.protocol.run.manifest import Normalization, TagManifest, TagScheme
 from bodega.tagging.normalization import UNICODE_VERSION, check_unicode_version, encode_test_record
 from bodega.tagging.oprf import RECORD_KEY_BYTES, load_suite
 

@@ -9,9 +9,9 @@ from typing import Any
 import nacl.bindings
 import nacl.exceptions
 
+from bodega.protocol.access.key_messages import ELEMENT_BYTES
 from bodega.protocol.errors import InputError
-from bodega.protocol.key_messages import ELEMENT_BYTES
-from bodega.protocol.manifest import TagScheme
+from bodega.protocol.run.manifest import TagScheme
 from bodega.tagging.oprf import split_batch
 
 

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 import unicodedata2
 
 from bodega.protocol.errors import TagKeyMismatchError
-from bodega.protocol.manifest import MAX_IDENTITY_VERSION, Normalization, TagManifest
+from bodega.protocol.run.manifest import MAX_IDENTITY_VERSION, Normalization, TagManifest
 
 UNICODE_VERSION: str = unicodedata2.unidata_version
 

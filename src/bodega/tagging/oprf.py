@@ -8,8 +8,8 @@ import importlib
 from collections.abc import Callable
 from typing import NamedTuple, Protocol, cast
 
-from bodega.protocol.key_messages import ELEMENT_BYTES
-from bodega.protocol.manifest import TagScheme
+from bodega.protocol.access.key_messages import ELEMENT_BYTES
+from bodega.protocol.run.manifest import TagScheme
 from bodega.runtime.forks import LOAD_LOCK
 
 RECORD_KEY_BYTES = 16

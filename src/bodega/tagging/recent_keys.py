@@ -3,7 +3,7 @@
 import numpy as np
 import numpy.typing as npt
 
-from bodega.protocol.tags import TagArray
+from bodega.protocol.records.tags import TagArray
 
 _SLOT_COUNT = 2**18  # 49 bytes each.
 _DIGEST_WORD_COUNT = 4

@@ -23,8 +23,8 @@ from typing import NamedTuple
 import nacl.bindings
 import numpy as np
 
+from bodega.protocol.access.key_messages import ELEMENT_BYTES
 from bodega.protocol.errors import InputError, InvariantError, TagKeyMismatchError
-from bodega.protocol.key_messages import ELEMENT_BYTES
 from bodega.tagging.kernel.edwards import WINDOW_BITS, WINDOW_COUNT
 from bodega.tagging.kernel.library import (
     ByteColumns,

@@ -11,11 +11,11 @@ from typing import Self
 
 import numpy as np
 
+from bodega.protocol.access.key_messages import EvaluateElements
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import InputError, TagKeyMismatchError
-from bodega.protocol.key_messages import EvaluateElements
-from bodega.protocol.manifest import TagScheme
-from bodega.protocol.tags import decode_tags
+from bodega.protocol.records.tags import decode_tags
+from bodega.protocol.run.manifest import TagScheme
 from bodega.runtime.executors import run_in_thread
 from bodega.runtime.tasks import unwrap_exception_group
 from bodega.runtime.waiting import ChangeSignal

@@ -13,8 +13,8 @@ from collections.abc import Sequence
 import numpy as np
 import numpy.typing as npt
 
+from bodega.protocol.access.key_messages import ELEMENT_BYTES
 from bodega.protocol.errors import InputError, InvariantError
-from bodega.protocol.key_messages import ELEMENT_BYTES
 from bodega.tagging.kernel.library import Words, convert_to_bytes, convert_to_columns, load_kernel
 from bodega.tagging.kernel.targets import GROUP_SIZE
 from bodega.tagging.oprf import GROUP_ORDER, RECORD_KEY_BYTES, BlindedBatch, split_batch

@@ -11,7 +11,6 @@ from typing import TYPE_CHECKING, NamedTuple, TypeVar
 import numpy as np
 
 from bodega.protocol.blobs import BlobLocation
-from bodega.protocol.buffers import BlobData
 from bodega.protocol.digests import BlobHasher, hash_blob
 from bodega.protocol.errors import (
     BodegaError,
@@ -20,7 +19,8 @@ from bodega.protocol.errors import (
     RetryableError,
 )
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
-from bodega.protocol.store_messages import (
+from bodega.protocol.stores.buffers import BlobData
+from bodega.protocol.stores.store_messages import (
     MAX_BATCH_BLOBS,
     MAX_HOLDER_COUNT,
     BlobChunk,

@@ -8,10 +8,10 @@ import hmac
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from bodega.protocol.cache_messages import CacheKeys
 from bodega.protocol.errors import CorruptionError
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
-from bodega.protocol.store_messages import BlobChunk
+from bodega.protocol.stores.cache_messages import CacheKeys
+from bodega.protocol.stores.store_messages import BlobChunk
 
 _HEADER_BYTES, _NONCE_BYTES, _TAG_BYTES = 8, 12, 16
 MAX_OBJECT_BYTES = _HEADER_BYTES + MAX_BLOB_CHUNK_BYTES + _TAG_BYTES

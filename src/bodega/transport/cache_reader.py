@@ -7,10 +7,10 @@ from typing import TYPE_CHECKING
 
 import aiohttp
 
-from bodega.protocol.cache_messages import CACHE_PATH_PREFIX, STORE_HEADER, CacheKeys, GetCacheKeys
 from bodega.protocol.errors import CorruptionError
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
-from bodega.protocol.store_messages import BlobChunk, ReadChunk
+from bodega.protocol.stores.cache_messages import CACHE_PATH_PREFIX, STORE_HEADER, CacheKeys, GetCacheKeys
+from bodega.protocol.stores.store_messages import BlobChunk, ReadChunk
 from bodega.transport.cache_objects import MAX_OBJECT_BYTES, decrypt_chunk
 
 if TYPE_CHECKING:

@@ -8,7 +8,7 @@ from collections.abc import Awaitable, Callable
 
 import msgspec
 
-from bodega.protocol.access_messages import RenewCertificate
+from bodega.protocol.access.access_messages import RenewCertificate
 from bodega.protocol.errors import BodegaError, RequestRefusedError
 from bodega.protocol.identity import TlsIdentity
 from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS

@@ -12,7 +12,6 @@ from typing import Any, Protocol
 import msgspec
 
 from bodega.protocol import limits
-from bodega.protocol.buffers import BufferList
 from bodega.protocol.errors import (
     BodegaError,
     ErrorBody,
@@ -25,6 +24,7 @@ from bodega.protocol.errors import (
 from bodega.protocol.health_messages import HealthReport
 from bodega.protocol.process_messages import RequestCredit
 from bodega.protocol.request import Request, ResponseT, get_response_type
+from bodega.protocol.stores.buffers import BufferList
 from bodega.protocol.topology import ProcessInfo
 from bodega.runtime.network import Network
 from bodega.transport.bulk.payloads import encode_around_payload

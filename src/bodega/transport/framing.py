@@ -16,8 +16,6 @@ from typing import Any, TypeAlias, cast
 
 import msgspec
 
-from bodega.protocol.buffers import BufferList
-from bodega.protocol.bulk_messages import MAX_UNIX_TIME
 from bodega.protocol.errors import (
     BodegaError,
     FormatVersionError,
@@ -26,6 +24,8 @@ from bodega.protocol.errors import (
     encode_error,
 )
 from bodega.protocol.limits import CALL_TIMEOUT_SECONDS
+from bodega.protocol.stores.buffers import BufferList
+from bodega.protocol.stores.bulk_messages import MAX_UNIX_TIME
 from bodega.transport.call_times import encode_times
 
 PROTOCOL_VERSION = 4

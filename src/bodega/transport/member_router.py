@@ -12,8 +12,6 @@ from typing import TYPE_CHECKING, Any
 
 import msgspec
 
-from bodega.protocol.bulk_messages import IssueBulkTicket
-from bodega.protocol.cache_messages import GetCacheKeys
 from bodega.protocol.errors import (
     BodegaError,
     OutcomeUnknownError,
@@ -26,6 +24,8 @@ from bodega.protocol.limits import CALL_TIMEOUT_SECONDS, MAX_BLOB_CHUNK_BYTES, M
 from bodega.protocol.process_messages import GetTopology
 from bodega.protocol.request import GroupRequest, Request, ResponseT
 from bodega.protocol.shard_messages import ShardRequest
+from bodega.protocol.stores.bulk_messages import IssueBulkTicket
+from bodega.protocol.stores.cache_messages import GetCacheKeys
 from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
 from bodega.runtime.environment import Runtime
 from bodega.transport.bulk.channels import TRANSFER_TYPES, BulkChannel

@@ -22,7 +22,7 @@ from bodega.protocol.errors import (
 from bodega.protocol.health_messages import HealthReport
 from bodega.protocol.process_messages import GetProcessStatus, GetTopology
 from bodega.protocol.request import GroupRequest, Request, ResponseT
-from bodega.protocol.store_messages import FindBlobs
+from bodega.protocol.stores.store_messages import FindBlobs
 from bodega.protocol.timeouts import ELECTION_TIMEOUT_SECONDS
 from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
 from bodega.runtime.batch_interval import BATCH_INTERVAL_SECONDS

@@ -11,8 +11,7 @@ from typing import Any, Protocol, TypeAlias
 import msgspec
 
 from bodega.protocol import limits
-from bodega.protocol.buffers import wrap_buffer
-from bodega.protocol.bulk_messages import IssueBulkTicket
+from bodega.protocol.access.operator_access import is_permitted_read
 from bodega.protocol.errors import (
     AccessDeniedError,
     BodegaError,
@@ -26,10 +25,11 @@ from bodega.protocol.errors import (
 from bodega.protocol.health_messages import HealthReport, Ping
 from bodega.protocol.identity import SERVER_ROLES, Peer, Role
 from bodega.protocol.ledger_messages import WatchControlState
-from bodega.protocol.operator_access import is_permitted_read
 from bodega.protocol.process_messages import GetTopology, RequestCredit
 from bodega.protocol.request import Request
 from bodega.protocol.revocations import describe_revocation
+from bodega.protocol.stores.buffers import wrap_buffer
+from bodega.protocol.stores.bulk_messages import IssueBulkTicket
 from bodega.protocol.versions import read_peer_version
 from bodega.runtime.network import Network
 from bodega.runtime.tasks import cancel_tasks

@@ -10,7 +10,7 @@ import msgspec
 
 from bodega.protocol.blobs import BlobLocation
 from bodega.protocol.limits import CALL_TIMEOUT_SECONDS
-from bodega.protocol.store_messages import BlobChunk, BlobKey, ReadChunk, ReadRange
+from bodega.protocol.stores.store_messages import BlobChunk, BlobKey, ReadChunk, ReadRange
 from bodega.protocol.topology import ProcessRole
 from bodega.runtime.tasks import cancel_futures
 from bodega.runtime.waiting import ChangeSignal

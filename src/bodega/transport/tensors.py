@@ -7,15 +7,15 @@ from collections.abc import Callable, Iterable, Sequence
 
 import numpy as np
 
-from bodega.protocol.aggregator_messages import DifferenceBlobs, FoldedSlice
-from bodega.protocol.anchors import MAX_STEP_COUNT, Anchor, AnchorStep, StoredSlice
 from bodega.protocol.blobs import BlobLocation, UploadedBlob
 from bodega.protocol.digests import hash_blob
-from bodega.protocol.encodings import decode_rounded_slice
 from bodega.protocol.ledger_messages import ModelSlice, ModelVersion, PublishModelVersion, RoundState
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
-from bodega.protocol.slices import ModelLayout, TensorRange
-from bodega.protocol.store_messages import BlobChunk, BlobKey
+from bodega.protocol.model.aggregator_messages import DifferenceBlobs, FoldedSlice
+from bodega.protocol.model.anchors import MAX_STEP_COUNT, Anchor, AnchorStep, StoredSlice
+from bodega.protocol.model.encodings import decode_rounded_slice
+from bodega.protocol.model.slices import ModelLayout, TensorRange
+from bodega.protocol.stores.store_messages import BlobChunk, BlobKey
 from bodega.protocol.tensors import Header, HeaderEntry, Tensors, get_dtype, parse_header, read_header_length
 from bodega.runtime.disk import Disk
 from bodega.runtime.tasks import run_blocking

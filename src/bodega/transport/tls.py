@@ -16,7 +16,6 @@ from typing import TYPE_CHECKING, Any
 
 import msgspec
 
-from bodega.protocol.bulk_messages import BULK_MAGIC, TICKET_PROCESS_ID_BYTES, BulkTarget, BulkTicket
 from bodega.protocol.config import Credentials, NodeConfig
 from bodega.protocol.errors import AccessDeniedError, InputError, TagKeyMismatchError
 from bodega.protocol.identity import (
@@ -29,6 +28,7 @@ from bodega.protocol.identity import (
     TlsIdentity,
 )
 from bodega.protocol.limits import HANDSHAKE_TIMEOUT_SECONDS, IDLE_TIMEOUT_SECONDS
+from bodega.protocol.stores.bulk_messages import BULK_MAGIC, TICKET_PROCESS_ID_BYTES, BulkTarget, BulkTicket
 from bodega.protocol.topology import ProcessInfo, ProcessRole
 from bodega.protocol.versions import list_alpn_protocols
 from bodega.runtime.disk import Disk

@@ -13,12 +13,12 @@ from collections.abc import Awaitable, Callable
 from typing import Any
 
 from bodega.protocol.blobs import UploadedBlob
-from bodega.protocol.buffers import BlobData, wrap_buffer
 from bodega.protocol.errors import InputError, OutcomeUnknownError, RequestRefusedError, RetryableError
 from bodega.protocol.ledger_messages import AcceptUpdate
 from bodega.protocol.limits import CALL_TIMEOUT_SECONDS, MAX_BLOB_CHUNK_BYTES, MAX_UNCREDITED_BYTES
+from bodega.protocol.stores.buffers import BlobData, wrap_buffer
+from bodega.protocol.stores.upload_messages import MAX_SUSPECT_COUNT, UploadChunk, UploadProgress
 from bodega.protocol.topology import BLOB_REPLICA_COUNT
-from bodega.protocol.upload_messages import MAX_SUSPECT_COUNT, UploadChunk, UploadProgress
 from bodega.runtime.tasks import cancel_futures, cancel_tasks
 from bodega.runtime.waiting import ChangeSignal
 from bodega.transport.blobs import compute_digest

@@ -14,7 +14,7 @@ from bodega.protocol.blobs import BlobLocation, parse_blob_name
 from bodega.protocol.errors import BodegaError, NotFoundError, RetryableError
 from bodega.protocol.ledger_messages import GetModelVersion
 from bodega.protocol.limits import DOWNLOAD_TIMEOUT_SECONDS
-from bodega.protocol.store_messages import BlobChunk
+from bodega.protocol.stores.store_messages import BlobChunk
 from bodega.protocol.timeouts import QUERY_TIMEOUT_SECONDS
 from bodega.runtime.tasks import cancel_futures
 from bodega.transport.blobs import BlobReader, ByteRange

@@ -8,12 +8,12 @@ import contextlib
 import time
 from collections.abc import AsyncGenerator
 
+from bodega.protocol.access.enrollment_messages import DescribeRun, RunDescription
+from bodega.protocol.access.key_messages import GetRemainingQuota
 from bodega.protocol.config import Credentials
-from bodega.protocol.enrollment_messages import DescribeRun, RunDescription
 from bodega.protocol.errors import AccessDeniedError, BodegaError, RequestRefusedError, TagKeyMismatchError
-from bodega.protocol.exclusion_messages import CountAwaitedMembers
-from bodega.protocol.key_messages import GetRemainingQuota
 from bodega.protocol.ledger_messages import GetModelVersion, ModelVersion
+from bodega.protocol.records.exclusion_messages import CountAwaitedMembers
 from bodega.protocol.timeouts import QUERY_TIMEOUT_SECONDS
 from bodega.protocol.topology import ProcessInfo, ProcessRole
 from bodega.tagging.key_client import MIN_BATCH_SIZE

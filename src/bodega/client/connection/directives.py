@@ -6,8 +6,8 @@ import math
 from collections.abc import Callable
 
 from bodega.protocol.limits import MAX_WAIT_SECONDS
-from bodega.protocol.steering import Directive
-from bodega.protocol.steering_messages import WaitUntilResumed
+from bodega.protocol.run.steering import Directive
+from bodega.protocol.run.steering_messages import WaitUntilResumed
 from bodega.runtime.waiting import ChangeSignal
 from bodega.transport.router import Router
 

@@ -9,9 +9,9 @@ import math
 import mmap
 from collections.abc import Callable
 
-from bodega.protocol.backlog_reports import BacklogReport
 from bodega.protocol.errors import BodegaError, NoProgressError, OutcomeUnknownError
 from bodega.protocol.ledger_messages import MAX_CLOCK_DRIFT, Lease, RenewSession
+from bodega.protocol.model.backlog_reports import BacklogReport
 from bodega.protocol.versions import RELEASE
 from bodega.transport.router import Router
 

@@ -7,10 +7,10 @@ from typing import TypeAlias
 import msgspec
 
 from bodega.client.connection.submission import request_verdict
-from bodega.protocol.buffers import BlobData
 from bodega.protocol.errors import SampleRefusedError
 from bodega.protocol.ledger_messages import AcceptUpdate, Verdict
-from bodega.protocol.sampled_blocks import UNSAMPLED, Sampling
+from bodega.protocol.model.sampled_blocks import UNSAMPLED, Sampling
+from bodega.protocol.stores.buffers import BlobData
 from bodega.transport.blobs import compute_digest
 from bodega.transport.router import Router
 

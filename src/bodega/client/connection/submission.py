@@ -5,9 +5,9 @@ import asyncio
 import msgspec
 
 from bodega.protocol.blobs import format_update_blob_name
-from bodega.protocol.buffers import BlobData
 from bodega.protocol.errors import ConflictError, OutcomeUnknownError, SessionExpiredError
 from bodega.protocol.ledger_messages import AcceptUpdate, Verdict
+from bodega.protocol.stores.buffers import BlobData
 from bodega.transport.blobs import RECEIPT_TIMEOUT_SECONDS
 from bodega.transport.router import Router
 from bodega.transport.uploads import Upload

@@ -11,7 +11,7 @@ from collections.abc import Mapping
 import numpy as np
 
 from bodega.protocol.errors import InputError
-from bodega.protocol.model_metadata import (
+from bodega.protocol.model.model_metadata import (
     ADAPTER_CONFIG_KEY,
     ADAPTER_LAYOUT_KEY,
     ADAPTER_SUFFIXES_KEY,

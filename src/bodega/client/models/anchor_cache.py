@@ -20,12 +20,12 @@ from bodega.client.models.anchor_slices import AnchorSlice, EncodedVersion, Vers
 from bodega.client.models.buffer_pool import BufferPool
 from bodega.client.models.spool import Spool, StoredReader
 from bodega.codec.differences import Difference
-from bodega.protocol.anchors import Anchor, StoredSlice
 from bodega.protocol.blobs import BlobKind
 from bodega.protocol.digests import hash_blob
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.ledger_messages import GetModelVersion, ModelVersion
-from bodega.protocol.store_messages import BlobChunk
+from bodega.protocol.model.anchors import Anchor, StoredSlice
+from bodega.protocol.stores.store_messages import BlobChunk
 from bodega.runtime.tasks import cancel_futures, run_blocking, wait_uninterrupted
 from bodega.transport.blobs import ByteRange, copy_verified_blob, download_with_cache_fallback
 from bodega.transport.router import Router

@@ -7,7 +7,7 @@ from collections.abc import Collection, Mapping
 from typing import Any
 
 from bodega.protocol.errors import InputError
-from bodega.protocol.model_metadata import (
+from bodega.protocol.model.model_metadata import (
     ADAPTER_CONFIG_KEY,
     ADAPTER_LAYOUT_KEY,
     FROZEN_TENSORS_KEY,

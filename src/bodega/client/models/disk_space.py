@@ -9,7 +9,7 @@ from bodega.client.models.anchor_file import ANCHOR_FILE_NAME
 from bodega.codec.differences import STEP_BIT_COUNT
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import ModelVersion
-from bodega.protocol.rotated_blocks import ROTATED_DTYPES, count_rotated_blocks
+from bodega.protocol.model.rotated_blocks import ROTATED_DTYPES, count_rotated_blocks
 
 # Up to this size, a model or an update is simply copied. A mapping costs a file descriptor while it is used.
 MAX_COPIED_BYTES = 16 * 2**20

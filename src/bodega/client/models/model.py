@@ -19,10 +19,10 @@ from bodega.client.models.spool import map_allocated_file
 from bodega.client.state_directory import open_unlinked_file
 from bodega.codec.deltas import has_large_outliers
 from bodega.codec.rotation import Selection, sum_squares
-from bodega.protocol.encodings import is_encoded
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import ModelVersion
-from bodega.protocol.manifest import Encoding, TensorSpec
+from bodega.protocol.model.encodings import is_encoded
+from bodega.protocol.run.manifest import Encoding, TensorSpec
 from bodega.protocol.tensors import (
     Header,
     TensorBuffer,

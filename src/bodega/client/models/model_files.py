@@ -9,9 +9,8 @@ from typing import Any
 from bodega.client.models.adapter_export import convert_to_adapter
 from bodega.client.models.classifier_check import check_classifier_adapter
 from bodega.client.models.saved_layout import convert_to_saved_layout
-from bodega.protocol.buffers import BufferList
 from bodega.protocol.errors import InputError
-from bodega.protocol.model_metadata import (
+from bodega.protocol.model.model_metadata import (
     ADAPTER_CONFIG_KEY,
     ADAPTER_LAYOUT_KEY,
     BUFFER_NAMES_KEY,
@@ -21,6 +20,7 @@ from bodega.protocol.model_metadata import (
     decode_compressed,
     encode_compressed,
 )
+from bodega.protocol.stores.buffers import BufferList
 from bodega.protocol.tensors import Tensors, read_schema, view_file
 from bodega.runtime.disk import Disk
 from bodega.runtime.paths import is_directory, is_regular_file, path_exists

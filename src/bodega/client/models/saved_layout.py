@@ -13,7 +13,11 @@ from typing import Any
 import numpy as np
 
 from bodega.protocol.errors import InputError
-from bodega.protocol.model_metadata import TRANSFORMERS_CONFIGS_KEY, TransformersConfigs, decode_compressed
+from bodega.protocol.model.model_metadata import (
+    TRANSFORMERS_CONFIGS_KEY,
+    TransformersConfigs,
+    decode_compressed,
+)
 from bodega.protocol.tensors import Tensors, describe_tensors, view_bytes
 
 # In the metadata of a file in the saved layout: a JSON list of the run's tensor names.

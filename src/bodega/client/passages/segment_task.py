@@ -15,7 +15,7 @@ from bodega.client.pipeline.claimer import Claimer
 from bodega.client.pipeline.record_queue import Entries
 from bodega.client.training.batch import Mark, TaskRecords
 from bodega.client.training.task_state import TaskState
-from bodega.protocol.offset_ranges import MAX_CLAIMS_BYTES, MAX_SHARD_HEADER_BYTES, OFFSET_BYTES
+from bodega.protocol.records.offset_ranges import MAX_CLAIMS_BYTES, MAX_SHARD_HEADER_BYTES, OFFSET_BYTES
 
 _TRAINED_MARKS = (Mark.TRAINED, Mark.FINISHED)
 _UNDECLINED_MARKS = tuple(mark for mark in Mark if mark != Mark.DECLINED)

@@ -13,7 +13,7 @@ from bodega.client.pipeline.indexed_queues import IndexedQueues, QueuedBatch
 from bodega.client.pipeline.record_queue import ENTRY_DTYPE, BlockStore, Entries, RecordQueue
 from bodega.client.pipeline.record_states import RecordState, RecordStates, StateArray
 from bodega.protocol.errors import InputError
-from bodega.protocol.tags import TagArray, compute_fingerprints, compute_shards
+from bodega.protocol.records.tags import TagArray, compute_fingerprints, compute_shards
 from bodega.runtime.waiting import ChangeSignal
 
 _MAX_RECORD_COUNT = 2**32

@@ -47,7 +47,7 @@ from bodega.protocol.errors import (
     NotFoundError,
 )
 from bodega.protocol.ledger_messages import ReportTask
-from bodega.protocol.manifest import Aggregation
+from bodega.protocol.run.manifest import Aggregation
 from bodega.runtime.executors import run_in_thread
 from bodega.runtime.tasks import cancel_tasks, list_leaf_errors
 from bodega.tagging.tagger import Tagger

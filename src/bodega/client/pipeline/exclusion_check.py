@@ -4,7 +4,7 @@ import asyncio
 
 from bodega.client.connection.directives import DirectiveFollower
 from bodega.client.pipeline.claimer import Claimer
-from bodega.protocol.exclusion_messages import HasExcludedClaims
+from bodega.protocol.records.exclusion_messages import HasExcludedClaims
 from bodega.runtime.tasks import cancel_tasks
 from bodega.runtime.waiting import ChangeSignal
 from bodega.transport.router import Router

@@ -8,7 +8,7 @@ from bodega.client.pipeline.backlog import Backlog
 from bodega.client.pipeline.indexed_queues import Fingerprints
 from bodega.client.pipeline.key_index import KeyArray, KeyIndex
 from bodega.client.pipeline.record_queue import Entries
-from bodega.protocol.tags import FINGERPRINT_DTYPE, compute_fingerprints
+from bodega.protocol.records.tags import FINGERPRINT_DTYPE, compute_fingerprints
 
 _KEY_DTYPE = np.dtype([("fingerprint", FINGERPRINT_DTYPE), ("shard", "<u4")])
 # A search first sorts the newest keys of the index, so it pauses for the next batch to accumulate.

@@ -29,7 +29,7 @@ from bodega.client.pipeline.record_queue import (
     append_shuffled,
     decode_entries,
 )
-from bodega.protocol.tags import FINGERPRINT_DTYPE, compute_fingerprints
+from bodega.protocol.records.tags import FINGERPRINT_DTYPE, compute_fingerprints
 
 Fingerprints: TypeAlias = npt.NDArray[np.uint32]
 

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from bodega.client.pipeline.backlog import Backlog
-from bodega.protocol.exclusion_messages import WaitForLift
+from bodega.protocol.records.exclusion_messages import WaitForLift
 from bodega.protocol.shard_messages import WaitUntilSaved
 from bodega.transport.router import Router
 

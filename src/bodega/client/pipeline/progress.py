@@ -7,7 +7,7 @@ from bodega.client.pipeline.backlog import Backlog, Stage
 from bodega.client.pipeline.task_claims import TaskClaims
 from bodega.client.pipeline.watcher import ClaimWatcher
 from bodega.client.statistics import Statistics
-from bodega.protocol.backlog_reports import BacklogReport
+from bodega.protocol.model.backlog_reports import BacklogReport
 
 
 class Progress:

@@ -22,7 +22,7 @@ import xxhash
 from bodega.client.connection.history import HistoryVerifier
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.history import HistoryMark
-from bodega.protocol.tags import TagArray
+from bodega.protocol.records.tags import TagArray
 from bodega.runtime.checked_file import read_checked_file, write_checked_parts
 from bodega.runtime.disk import Disk
 from bodega.runtime.executors import run_in_thread

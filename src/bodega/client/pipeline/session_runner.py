@@ -20,7 +20,7 @@ from bodega.protocol.errors import (
     RunFinishedError,
     SessionExpiredError,
 )
-from bodega.protocol.manifest import RunManifest
+from bodega.protocol.run.manifest import RunManifest
 
 logger = logging.getLogger(__name__)
 

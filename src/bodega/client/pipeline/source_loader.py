@@ -17,8 +17,8 @@ from bodega.protocol.errors import (
     BodegaError,
     QuotaExceededError,
 )
-from bodega.protocol.statement_messages import SKETCH_VALUE_COUNT
-from bodega.protocol.tags import TagArray, decode_tags
+from bodega.protocol.records.statement_messages import SKETCH_VALUE_COUNT
+from bodega.protocol.records.tags import TagArray, decode_tags
 
 
 class SourceLoader:

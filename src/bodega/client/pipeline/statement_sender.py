@@ -14,7 +14,7 @@ from bodega.client.pipeline.progress import Progress
 from bodega.client.pipeline.source_loader import SourceLoader
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.limits import MAX_REGISTER_TAGS
-from bodega.protocol.statement_messages import StateCounts, Statement
+from bodega.protocol.records.statement_messages import StateCounts, Statement
 from bodega.transport.router import Router
 
 logger = logging.getLogger(__name__)

@@ -19,9 +19,9 @@ from bodega.client.session import Session
 from bodega.client.training.batch import TaskRecords
 from bodega.protocol.errors import SessionExpiredError
 from bodega.protocol.limits import MAX_CLAIM_TAGS
-from bodega.protocol.manifest import RunManifest
+from bodega.protocol.records.tags import compute_shards
+from bodega.protocol.run.manifest import RunManifest
 from bodega.protocol.shard_messages import TagState
-from bodega.protocol.tags import compute_shards
 from bodega.runtime.waiting import ChangeSignal
 
 logger = logging.getLogger(__name__)

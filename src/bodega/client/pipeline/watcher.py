@@ -16,8 +16,8 @@ from bodega.client.pipeline.freed_search import FreedSearch
 from bodega.client.pipeline.record_queue import Entries
 from bodega.protocol.gateway_messages import ClaimIds, RecordNotices, WatchRecords
 from bodega.protocol.limits import MAX_WATCHED_CLAIMS
+from bodega.protocol.records.tags import FINGERPRINT_DTYPE, SHARING_HINT_DTYPE
 from bodega.protocol.shard_messages import FreedTags
-from bodega.protocol.tags import FINGERPRINT_DTYPE, SHARING_HINT_DTYPE
 from bodega.transport.member_router import MemberRouter
 
 # A lost poll is noticed only when it is due, and the takeover must still fit in 30 s.

@@ -20,7 +20,7 @@ from bodega.client.sources.payloads import BLOCK_BYTES, PayloadBlock
 from bodega.client.sources.recipe_rows import TEMPLATE_FIELDS, has_tagged_variables
 from bodega.client.sources.spellings import SpellingCheck
 from bodega.client.sources.streams import InvalidFileError, RowEncoder, rename_repeated_columns
-from bodega.protocol.manifest import Normalization
+from bodega.protocol.run.manifest import Normalization
 
 _ARROW_FILE_MAGIC = b"ARROW1"
 _PARQUET_MAGIC = b"PAR1"

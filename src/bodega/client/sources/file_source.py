@@ -39,7 +39,7 @@ from bodega.client.sources.records import (
 from bodega.client.sources.run_identity import RunIdentityRules
 from bodega.client.sources.validation import check_first_records, check_options
 from bodega.protocol.errors import CorruptionError, InputError
-from bodega.protocol.manifest import Normalization
+from bodega.protocol.run.manifest import Normalization
 
 logger = logging.getLogger(__name__)
 

@@ -18,7 +18,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from bodega.protocol.manifest import Normalization
+from bodega.protocol.run.manifest import Normalization
 from bodega.tagging.normalization import normalize_text, normalize_texts
 
 STRUCTURE_PREFIX = b"\xff"

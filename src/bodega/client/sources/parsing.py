@@ -26,7 +26,7 @@ from bodega.client.sources.validation import (
     check_stored_prefix,
 )
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import IDENTITY_VERSION
+from bodega.protocol.run.manifest import IDENTITY_VERSION
 
 _FINE_TIMESTAMP_RESOLUTION_NS = 20_000_000  # Two ticks of a 100 Hz kernel clock.
 _COARSE_TIMESTAMP_RESOLUTION_NS = 2_000_000_000  # FAT.

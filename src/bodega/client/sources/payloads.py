@@ -21,7 +21,7 @@ from bodega.client.sources.identity import (
     encode_columns,
     encode_identities,
 )
-from bodega.protocol.manifest import Normalization
+from bodega.protocol.run.manifest import Normalization
 from bodega.tagging.normalization import normalize_texts
 
 MAX_RECORD_BYTES = 16 * 2**20

@@ -12,7 +12,7 @@ from bodega.client.sources.identity import (
     select_values,
 )
 from bodega.client.sources.options import DEFAULT_TEXT_FIELD, RecipeFields, SourceOptions
-from bodega.protocol.manifest import TEMPLATE_VARIABLES_IDENTITY_VERSION, Normalization
+from bodega.protocol.run.manifest import TEMPLATE_VARIABLES_IDENTITY_VERSION, Normalization
 
 TEMPLATE_FIELDS = ("chat_template_kwargs", "tools")
 # TRL's names imply the form.

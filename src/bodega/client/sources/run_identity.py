@@ -19,7 +19,7 @@ from bodega.client.sources.recipe_rows import (
     read_template_variables,
 )
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import TEMPLATE_VARIABLES_IDENTITY_VERSION, Normalization
+from bodega.protocol.run.manifest import TEMPLATE_VARIABLES_IDENTITY_VERSION, Normalization
 from bodega.tagging.normalization import normalize_text
 
 _ENCODED_MARK = BYTE_ORDER_MARK.encode()

@@ -31,7 +31,7 @@ from bodega.client.sources.records import (
 )
 from bodega.client.sources.run_identity import RunIdentityRules
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import Normalization
+from bodega.protocol.run.manifest import Normalization
 
 _SCAN_ROW_COUNT = 1024
 _EXACT_JSON_IDENTITY_VERSION = 4

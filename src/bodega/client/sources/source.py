@@ -12,7 +12,7 @@ from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.records import RecordSource, ScanProgress, SourcePosition
 from bodega.client.sources.sequence_source import SequenceSource, Texts
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import IDENTITY_VERSION, Normalization
+from bodega.protocol.run.manifest import IDENTITY_VERSION, Normalization
 
 
 class RecordSequence(Protocol):

@@ -20,7 +20,7 @@ from bodega.client.sources.identity import (
     find_field,
 )
 from bodega.client.sources.recipe_rows import TEMPLATE_FIELDS, has_chats, read_template_variables
-from bodega.protocol.manifest import Normalization
+from bodega.protocol.run.manifest import Normalization
 
 _Converter: TypeAlias = Callable[[Any], Any]
 

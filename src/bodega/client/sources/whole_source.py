@@ -10,7 +10,7 @@ import numpy as np
 from bodega.client.sources.options import SourceOptions
 from bodega.client.sources.records import ScanProgress, SourcePosition
 from bodega.client.sources.source import Source, open_source
-from bodega.protocol.manifest import Normalization
+from bodega.protocol.run.manifest import Normalization
 
 
 def read_rows(

@@ -29,8 +29,8 @@ from bodega.client.tag_cache.record_index import RecordIndex, Window
 from bodega.client.tag_cache.settings import TagCacheSettings
 from bodega.client.tag_cache.window_scan import ScannedWindow, TextHashes, iter_windows
 from bodega.protocol.errors import CorruptionError, InputError, InvariantError, QuotaExceededError
-from bodega.protocol.manifest import TagManifest
-from bodega.protocol.tags import TAG_BYTES, TagArray, decode_tags
+from bodega.protocol.records.tags import TAG_BYTES, TagArray, decode_tags
+from bodega.protocol.run.manifest import TagManifest
 from bodega.runtime.tasks import cancel_tasks, list_leaf_errors, run_blocking
 from bodega.runtime.waiting import ChangeSignal
 from bodega.tagging.keys import derive_tags, get_cache_identity

@@ -16,7 +16,7 @@ from bodega.client.passages.splitting import split_documents
 from bodega.client.sources.identity import STRUCTURE_PREFIX
 from bodega.client.sources.records import IndexEntries, RecordBlock, compute_checksums, concatenate_blocks
 from bodega.client.tag_cache.settings import TagCacheSettings
-from bodega.protocol.manifest import Normalization
+from bodega.protocol.run.manifest import Normalization
 
 _BYTES_PER_WEIGHT = 512
 

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import numpy as np
 
-from bodega.protocol.tags import TAG_BYTES, TagArray, compute_shards, decode_tags
+from bodega.protocol.records.tags import TAG_BYTES, TagArray, compute_shards, decode_tags
 
 _MAX_PARTITION_COUNT = 64  # Each is an open file.
 

@@ -14,7 +14,7 @@ from bodega.client.tag_cache.key_store import KeyStore
 from bodega.client.tag_cache.record_index import RecordIndex, Window
 from bodega.client.tag_cache.settings import TagCacheSettings
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import Normalization
+from bodega.protocol.run.manifest import Normalization
 
 TextHashes: TypeAlias = dict[bytes, npt.NDArray[np.uint64]]  # By chunk digest.
 

@@ -7,10 +7,10 @@ import numpy as np
 from bodega.client.models.model import Model
 from bodega.client.training.update_encoding import WeightChange, create_seed, encode_change
 from bodega.codec.sampling import sample_update
-from bodega.protocol.buffers import BlobData
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import RunManifest
-from bodega.protocol.sampled_blocks import UNSAMPLED, Sampling
+from bodega.protocol.model.sampled_blocks import UNSAMPLED, Sampling
+from bodega.protocol.run.manifest import RunManifest
+from bodega.protocol.stores.buffers import BlobData
 from bodega.runtime.tasks import run_blocking
 
 _PROBED_TENSOR_COUNT = 64

@@ -3,8 +3,8 @@
 import numpy as np
 
 from bodega.client.pipeline.record_queue import Entries
-from bodega.protocol.offset_ranges import MAX_CLAIMS_BYTES, MAX_SHARD_HEADER_BYTES
-from bodega.protocol.tags import compute_shards
+from bodega.protocol.records.offset_ranges import MAX_CLAIMS_BYTES, MAX_SHARD_HEADER_BYTES
+from bodega.protocol.records.tags import compute_shards
 
 _RANGE_BYTES = 8
 

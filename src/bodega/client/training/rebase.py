@@ -16,11 +16,11 @@ from bodega.client.models.spool import allocate_blocks
 from bodega.codec.deltas import decode_delta_range, encode_delta
 from bodega.codec.differences import find_encoded_names
 from bodega.codec.sampling import encode_sample
-from bodega.protocol.buffers import BlobData
-from bodega.protocol.encodings import ROTATED_BIT_COUNTS, find_rounded_names
-from bodega.protocol.manifest import Encoding, RunManifest
-from bodega.protocol.rotated_blocks import ROTATED_BLOCK_ELEMENTS, ROTATED_DTYPES, count_rotated_blocks
-from bodega.protocol.sampled_blocks import UNSAMPLED
+from bodega.protocol.model.encodings import ROTATED_BIT_COUNTS, find_rounded_names
+from bodega.protocol.model.rotated_blocks import ROTATED_BLOCK_ELEMENTS, ROTATED_DTYPES, count_rotated_blocks
+from bodega.protocol.model.sampled_blocks import UNSAMPLED
+from bodega.protocol.run.manifest import Encoding, RunManifest
+from bodega.protocol.stores.buffers import BlobData
 from bodega.protocol.tensors import (
     FLOAT_DTYPE_NAMES,
     get_dtype,

@@ -11,7 +11,7 @@ import numpy.typing as npt
 from bodega.client.corpus import RecordBatch
 from bodega.client.pipeline.record_queue import Entries
 from bodega.protocol.errors import InputError
-from bodega.protocol.tags import TagArray
+from bodega.protocol.records.tags import TagArray
 from bodega.runtime.executors import run_in_thread
 
 RecordFilter: TypeAlias = Callable[[dict[str, Any]], object]

@@ -6,7 +6,7 @@ from typing import Any, NamedTuple
 import numpy.typing as npt
 
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import TensorSpec
+from bodega.protocol.run.manifest import TensorSpec
 from bodega.protocol.tensors import Tensors
 
 

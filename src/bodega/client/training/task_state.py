@@ -28,7 +28,7 @@ from bodega.client.training.update_norm import compute_trimmed_update_norm
 from bodega.client.training.work import create_outlier_error, round_work
 from bodega.protocol.errors import AccessDeniedError, BodegaError, InputError, OutcomeUnknownError
 from bodega.protocol.ledger_messages import GetRebaseVersion, Rejection, Verdict
-from bodega.protocol.manifest import Aggregation, WorkUnit
+from bodega.protocol.run.manifest import Aggregation, WorkUnit
 from bodega.protocol.tensors import Tensors
 from bodega.runtime.executors import run_in_thread
 

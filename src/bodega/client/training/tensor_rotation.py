@@ -12,8 +12,8 @@ from bodega.client.models.model import PIECE_ELEMENTS, Model
 from bodega.client.models.spool import allocate_blocks
 from bodega.codec.deltas import MAX_JOINED_ELEMENTS, rotate_deltas
 from bodega.codec.sampling import encode_sample, sample_blocks
-from bodega.protocol.rotated_blocks import ROTATED_BLOCK_ELEMENTS, ROTATED_DTYPES
-from bodega.protocol.sampled_blocks import UNSAMPLED, Sampling, count_groups
+from bodega.protocol.model.rotated_blocks import ROTATED_BLOCK_ELEMENTS, ROTATED_DTYPES
+from bodega.protocol.model.sampled_blocks import UNSAMPLED, Sampling, count_groups
 from bodega.protocol.tensors import Tensors
 from bodega.runtime.parallel import call_in_threads
 

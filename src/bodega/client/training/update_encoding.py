@@ -16,22 +16,22 @@ from bodega.client.training.tensor_rotation import iter_array_pieces, rotate_ten
 from bodega.codec.deltas import encode_delta
 from bodega.codec.differences import find_encoded_names
 from bodega.codec.rotation import sum_squares
-from bodega.protocol.buffers import BlobData
-from bodega.protocol.encodings import (
+from bodega.protocol.errors import InputError, check_argument_type
+from bodega.protocol.model.encodings import (
     ROTATED_BIT_COUNTS,
     find_rotated_bit_counts,
     find_rounded_names,
     get_upload_encoding,
 )
-from bodega.protocol.errors import InputError, check_argument_type
-from bodega.protocol.manifest import Aggregation, Encoding, RunManifest
-from bodega.protocol.model_metadata import (
+from bodega.protocol.model.model_metadata import (
     BUFFER_NAMES_KEY,
     create_update_schema,
     has_declared_buffers,
     list_buffer_names,
 )
-from bodega.protocol.sampled_blocks import UNSAMPLED, Sampling
+from bodega.protocol.model.sampled_blocks import UNSAMPLED, Sampling
+from bodega.protocol.run.manifest import Aggregation, Encoding, RunManifest
+from bodega.protocol.stores.buffers import BlobData
 from bodega.protocol.tensors import (
     FLOAT_DTYPE_NAMES,
     RUNNING_MEAN_SUFFIXES,

@@ -7,7 +7,7 @@ import numpy as np
 from bodega.client.models.model import Model
 from bodega.codec.deltas import decode_delta_range
 from bodega.codec.trimmed_norm import MIN_CUTOFF
-from bodega.protocol.buffers import BlobData
+from bodega.protocol.stores.buffers import BlobData
 from bodega.protocol.tensors import FLOAT_DTYPE_NAMES, read_update_header, view_update_tensors
 
 

@@ -23,10 +23,10 @@ from bodega.client.training.update_encoding import (
     list_exact_names,
 )
 from bodega.codec.rotation import sum_squares
-from bodega.protocol.encodings import get_upload_encoding
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import Aggregation
-from bodega.protocol.model_metadata import list_buffer_names
+from bodega.protocol.model.encodings import get_upload_encoding
+from bodega.protocol.model.model_metadata import list_buffer_names
+from bodega.protocol.run.manifest import Aggregation
 from bodega.protocol.tensors import FLOAT_DTYPE_NAMES, Tensors, describe_tensors, get_dtype
 
 _MAX_LISTED_NAMES = 5

@@ -1,7 +1,7 @@
 """What a member tells the ledger about the size of its update, and how it reads a refusal of that size."""
 
 from bodega.protocol.errors import InputError
-from bodega.protocol.outliers import LimitKind, Outlier
+from bodega.protocol.model.outliers import LimitKind, Outlier
 
 _SIGNIFICANT_BIT_COUNT = 4  # The error is at most 1/16.
 

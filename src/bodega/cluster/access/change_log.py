@@ -1,6 +1,6 @@
 """Reads the ledger's log of the operators' changes."""
 
-from bodega.protocol.access_messages import Change, ListChanges
+from bodega.protocol.access.access_messages import Change, ListChanges
 from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
 from bodega.transport.router import Router
 

@@ -13,8 +13,8 @@ from bodega.cluster.access.roster import Member
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.files.cluster_file import ClusterConfig
 from bodega.cluster.planning.plan import ClusterPlan
-from bodega.protocol.access_messages import AccessRecords, TokenRecord
-from bodega.protocol.enrollment_token import EnrollmentToken, encode_token
+from bodega.protocol.access.access_messages import AccessRecords, TokenRecord
+from bodega.protocol.access.enrollment_token import EnrollmentToken, encode_token
 from bodega.protocol.identity import Peer, Role, TlsIdentity
 from bodega.protocol.topology import ProcessInfo, ProcessRole, Topology
 from bodega.runtime.config_file import create_private_file

@@ -14,9 +14,9 @@ from bodega.cluster.access.roster_exchange import (
     get_tolerated_errors,
 )
 from bodega.cluster.directory import ClusterDirectory
-from bodega.protocol.contributions import MemberTotals
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import GetLedgerSummary, LedgerSummary
+from bodega.protocol.records.contributions import MemberTotals
 from bodega.protocol.revocations import is_key_revoked
 
 

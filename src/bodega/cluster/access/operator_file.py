@@ -19,7 +19,7 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.files.cluster_file import ClusterConfig
 from bodega.cluster.planning.machines import Machine
 from bodega.cluster.planning.plan import ClusterPlan
-from bodega.protocol.access_messages import IssueCertificate
+from bodega.protocol.access.access_messages import IssueCertificate
 from bodega.protocol.errors import AccessDeniedError, InputError, RetryableError
 from bodega.protocol.identity import Peer, Role, TlsIdentity
 from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS

@@ -20,11 +20,11 @@ from bodega.cluster.initialize import check_empty
 from bodega.cluster.planning.machines import Machine
 from bodega.cluster.planning.plan import OPERATOR, ClusterPlan
 from bodega.cluster.upgrades.releases import require_cluster_version
-from bodega.protocol import access_messages as messages
+from bodega.protocol.access import access_messages as messages
 from bodega.protocol.errors import InputError
 from bodega.protocol.identity import Peer, Role
-from bodega.protocol.manifest import TagScheme
 from bodega.protocol.revocations import find_current_key, is_key_revoked, list_past_key_ids
+from bodega.protocol.run.manifest import TagScheme
 from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
 from bodega.protocol.topology import Topology
 from bodega.protocol.versions import CLUSTER_VERSION_5, CLUSTER_VERSION_6

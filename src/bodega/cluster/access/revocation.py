@@ -21,7 +21,7 @@ from bodega.cluster.planning.initial_commands import plan_initial_commands
 from bodega.node.control import load_control_state
 from bodega.node.layout import get_config_path, get_control_path
 from bodega.node.supervisor import update_node_config
-from bodega.protocol.access_messages import GetLedgerTime
+from bodega.protocol.access.access_messages import GetLedgerTime
 from bodega.protocol.config import Credentials, NodeConfig
 from bodega.protocol.errors import (
     InputError,

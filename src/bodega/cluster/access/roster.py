@@ -9,12 +9,12 @@ from collections.abc import Container, Iterable, Mapping
 
 import msgspec
 
-from bodega.protocol.access_messages import AccessRecords, TokenRecord
+from bodega.protocol.access.access_messages import AccessRecords, TokenRecord
+from bodega.protocol.access.member_messages import MAX_NAMES_PER_MESSAGE
 from bodega.protocol.config import CONFIG_FORMAT_VERSION
 from bodega.protocol.errors import InputError, QuotaExceededError
 from bodega.protocol.identity import Peer, Role, get_registrant_value
 from bodega.protocol.limits import MAX_MEMBER_COUNT, MAX_MEMBER_NAME_LENGTH
-from bodega.protocol.member_messages import MAX_NAMES_PER_MESSAGE
 from bodega.protocol.revocations import (
     MAX_GENERATION_COUNT,
     MIN_NAME_ID,

@@ -6,7 +6,7 @@ from typing import NamedTuple
 from bodega.cluster.access.roster import Roster
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.run_records import RecordFile, add_record
-from bodega.protocol.access_messages import (
+from bodega.protocol.access.access_messages import (
     MAX_REVOCATION_IDS_PER_MESSAGE,
     AccessRecords,
     GetAccessRecords,
@@ -14,9 +14,9 @@ from bodega.protocol.access_messages import (
     MergeAccessRecords,
     MergeRevocationIds,
 )
+from bodega.protocol.access.member_messages import ListMemberNames, RecordMemberNames
 from bodega.protocol.errors import AccessDeniedError, BodegaError, RetryableError
 from bodega.protocol.ledger_messages import GetLedgerSummary, RevokeMember, WatchControlState
-from bodega.protocol.member_messages import ListMemberNames, RecordMemberNames
 from bodega.protocol.revocations import MIN_NAME_ID
 from bodega.transport.router import Router
 

@@ -13,7 +13,7 @@ from bodega.node import layout
 from bodega.protocol.config import CONFIG_FORMAT_VERSION, NodeConfig
 from bodega.protocol.errors import InputError, NotFoundError, TagKeyMismatchError
 from bodega.protocol.identity import Role
-from bodega.protocol.manifest import Normalization, TagManifest, TagScheme
+from bodega.protocol.run.manifest import Normalization, TagManifest, TagScheme
 from bodega.protocol.topology import ProcessRole
 from bodega.runtime.config_file import read_config_file, write_config_file
 from bodega.runtime.paths import path_exists

@@ -32,7 +32,7 @@ from bodega.protocol.ledger_messages import (
 )
 from bodega.protocol.process_messages import GetStateDigest, StateDigest
 from bodega.protocol.shard_messages import CountDoneTags
-from bodega.protocol.store_messages import ReadChunk
+from bodega.protocol.stores.store_messages import ReadChunk
 from bodega.protocol.timeouts import POSITION_WAIT_SECONDS
 from bodega.protocol.topology import format_shard_group
 from bodega.runtime.tasks import unwrap_exception_group

@@ -20,9 +20,9 @@ from bodega.cluster.node_settings import NodeSettings, fetch_node_settings, merg
 from bodega.cluster.planning.run_parameters import compare_cluster_file
 from bodega.cluster.run_records import RecordFile, add_record, read_records
 from bodega.ledger.live_state import LiveState
-from bodega.protocol.backup_messages import BackupRecord, ChangeBackupRecord
 from bodega.protocol.errors import CorruptionError, InputError
-from bodega.protocol.exclusions import MemberExclusions
+from bodega.protocol.records.exclusions import MemberExclusions
+from bodega.protocol.run.backup_messages import BackupRecord, ChangeBackupRecord
 from bodega.runtime.tasks import run_blocking
 from bodega.transport.router import Router
 

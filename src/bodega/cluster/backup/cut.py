@@ -6,7 +6,6 @@ from typing import NamedTuple
 import msgspec
 
 from bodega.ledger.live_state import LiveState
-from bodega.protocol.backup_messages import LedgerCutPage, ReadLedgerCut
 from bodega.protocol.digests import hash_blob
 from bodega.protocol.errors import OutcomeUnknownError
 from bodega.protocol.history import HistoryMark
@@ -16,6 +15,7 @@ from bodega.protocol.ledger_messages import (
     ModelVersion,
     WatchControlState,
 )
+from bodega.protocol.run.backup_messages import LedgerCutPage, ReadLedgerCut
 from bodega.transport.router import Router
 
 STALL_TIMEOUT_SECONDS = 60.0  # A backup fails after this long without progress.

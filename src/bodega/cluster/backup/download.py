@@ -10,11 +10,11 @@ import numpy as np
 from bodega.cluster.backup.cut import STALL_TIMEOUT_SECONDS, Cut
 from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.backup.restore_point import BackupObject, HistoryObjects, RestorePoint
-from bodega.protocol.backup_messages import DONE_ENTRY_WORD_COUNT, ReadDoneTags
 from bodega.protocol.blobs import BlobLocation
 from bodega.protocol.errors import CorruptionError, HistoryLostError, OutcomeUnknownError
 from bodega.protocol.ledger_messages import ListModelVersions, ListUpdates, ModelVersion
 from bodega.protocol.limits import MAX_PAGE_ENTRY_COUNT
+from bodega.protocol.run.backup_messages import DONE_ENTRY_WORD_COUNT, ReadDoneTags
 from bodega.protocol.topology import ProcessRole
 from bodega.runtime.tasks import run_blocking, unwrap_exception_group
 from bodega.transport.accepted_updates import LIST_PAGE_UPDATES

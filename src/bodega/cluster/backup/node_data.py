@@ -29,17 +29,17 @@ from bodega.ledger.settings import LedgerSettings
 from bodega.ledger.storage.database import LedgerDatabase
 from bodega.node import layout
 from bodega.node.run_identity import write_store_run_id
-from bodega.protocol.access_messages import Change
-from bodega.protocol.anchors import Anchor, StoredSlice
-from bodega.protocol.backup_messages import DONE_ENTRY_BYTES, DONE_ENTRY_WORD_COUNT, BackupRecord
+from bodega.protocol.access.access_messages import Change
 from bodega.protocol.blobs import BlobKind, BlobLocation
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import InvariantError
-from bodega.protocol.exclusions import ExclusionPolicies, MemberExclusions
 from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
-from bodega.protocol.steering import Steering
-from bodega.protocol.tags import compute_shards, decode_tags
+from bodega.protocol.model.anchors import Anchor, StoredSlice
+from bodega.protocol.records.exclusions import ExclusionPolicies, MemberExclusions
+from bodega.protocol.records.tags import compute_shards, decode_tags
+from bodega.protocol.run.backup_messages import DONE_ENTRY_BYTES, DONE_ENTRY_WORD_COUNT, BackupRecord
+from bodega.protocol.run.steering import Steering
 from bodega.protocol.topology import LEDGER_GROUP, Membership, Topology, format_shard_group
 from bodega.raft.storage import ReplicaDirectory
 from bodega.runtime.config_file import read_config_file

@@ -28,7 +28,7 @@ from bodega.cluster.backup.restore_point import BackupObject, RestorePoint
 from bodega.cluster.backup.storage import BackupStorage
 from bodega.protocol.digests import BlobHasher
 from bodega.protocol.errors import ConflictError, CorruptionError, InputError
-from bodega.protocol.exclusions import MemberExclusions
+from bodega.protocol.records.exclusions import MemberExclusions
 from bodega.runtime.checked_file import decode_checked_value, encode_checked_value
 from bodega.runtime.temporary_files import explain_temporary_file_errors
 

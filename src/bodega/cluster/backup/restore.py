@@ -46,14 +46,14 @@ from bodega.cluster.run_options import get_state_options, list_reverted_options
 from bodega.cluster.run_records import RecordFile, add_record, write_records
 from bodega.ledger.change_log import append_change
 from bodega.ledger.live_state import LiveState
-from bodega.protocol.access_messages import Change
+from bodega.protocol.access.access_messages import Change
 from bodega.protocol.config import convert_settings, remove_retired_settings
 from bodega.protocol.errors import CorruptionError, InputError, TagKeyMismatchError
-from bodega.protocol.exclusions import ExclusionPolicy, MemberExclusions
 from bodega.protocol.identity import Role
-from bodega.protocol.manifest import TagManifest, TagScheme
-from bodega.protocol.run_settings import check_member_quota
-from bodega.protocol.steering import Steering
+from bodega.protocol.records.exclusions import ExclusionPolicy, MemberExclusions
+from bodega.protocol.run.manifest import TagManifest, TagScheme
+from bodega.protocol.run.run_settings import check_member_quota
+from bodega.protocol.run.steering import Steering
 from bodega.protocol.tensors import count_tensor_bytes
 from bodega.protocol.topology import ProcessRole
 from bodega.runtime.config_file import read_config_file

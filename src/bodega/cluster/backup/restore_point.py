@@ -8,10 +8,10 @@ import msgspec
 from bodega.cluster.access.roster import Roster
 from bodega.cluster.node_settings import NodeSettings
 from bodega.cluster.planning.machines import Machine
-from bodega.protocol.backup_messages import DONE_ENTRY_BYTES
 from bodega.protocol.history import HistoryMark
 from bodega.protocol.ledger_messages import ModelVersion
-from bodega.protocol.manifest import RunManifest, TensorSpec
+from bodega.protocol.run.backup_messages import DONE_ENTRY_BYTES
+from bodega.protocol.run.manifest import RunManifest, TensorSpec
 from bodega.protocol.topology import Topology
 
 

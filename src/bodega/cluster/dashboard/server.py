@@ -18,9 +18,9 @@ from bodega.cluster.health.status import Observation, iter_observations
 from bodega.cluster.planning.machines import LOOPBACK_HOST
 from bodega.cluster.report import RunReport, build_run_report
 from bodega.node.http import serve_application
-from bodega.protocol.curves import GetCurves
 from bodega.protocol.errors import BodegaError, RetryableError
-from bodega.protocol.statement_messages import GetAccounts
+from bodega.protocol.records.statement_messages import GetAccounts
+from bodega.protocol.run.curves import GetCurves
 from bodega.protocol.topology import LEDGER_GROUP, is_loopback_host
 
 _STATIC_DIRECTORY = Path(__file__).with_name("static")

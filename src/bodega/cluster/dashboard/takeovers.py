@@ -8,7 +8,7 @@ import msgspec
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.health.status import Observation
 from bodega.protocol.errors import RetryableError
-from bodega.protocol.takeover_messages import CountTakeovers, TakeoverCounts
+from bodega.protocol.records.takeover_messages import CountTakeovers, TakeoverCounts
 from bodega.protocol.topology import LEDGER_GROUP, parse_shard_group
 
 _TIMEOUT_SECONDS = 1.0

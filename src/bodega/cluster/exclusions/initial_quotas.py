@@ -9,8 +9,8 @@ import msgspec
 
 from bodega.cluster.directory import ClusterDirectory
 from bodega.protocol.config import CONFIG_FORMAT_VERSION
-from bodega.protocol.exclusion_messages import GetExclusionPolicies, SetExclusionQuota
-from bodega.protocol.exclusions import ExclusionPolicy
+from bodega.protocol.records.exclusion_messages import GetExclusionPolicies, SetExclusionQuota
+from bodega.protocol.records.exclusions import ExclusionPolicy
 from bodega.runtime.config_file import read_config_file, write_config_file
 from bodega.runtime.paths import path_exists
 

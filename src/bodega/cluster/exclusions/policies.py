@@ -8,12 +8,12 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.exclusions.initial_quotas import save_initial_quota
 from bodega.cluster.exclusions.snapshot import fetch_policies, fetch_shard_counts
 from bodega.protocol.errors import InputError
-from bodega.protocol.exclusion_messages import (
+from bodega.protocol.records.exclusion_messages import (
     EndExclusionWait,
     LiftExclusions,
     SetExclusionQuota,
 )
-from bodega.protocol.exclusions import DEFAULT_EXCLUSION_QUOTA
+from bodega.protocol.records.exclusions import DEFAULT_EXCLUSION_QUOTA
 from bodega.protocol.revocations import normalize_member_name
 from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
 from bodega.transport.ordered_changes import send_change

@@ -3,14 +3,14 @@
 import collections
 from collections.abc import Iterable
 
-from bodega.protocol.exclusion_messages import (
+from bodega.protocol.records.exclusion_messages import (
     CountExclusions,
     ExclusionCount,
     GetExclusionPolicies,
     ReadExcludedTags,
 )
-from bodega.protocol.exclusions import ExclusionPolicies, ExclusionPolicy, MemberExclusions
-from bodega.protocol.tags import TAG_BYTES, decode_tags, select_distinct_tags
+from bodega.protocol.records.exclusions import ExclusionPolicies, ExclusionPolicy, MemberExclusions
+from bodega.protocol.records.tags import TAG_BYTES, decode_tags, select_distinct_tags
 from bodega.protocol.timeouts import COMMAND_TIMEOUT_SECONDS
 from bodega.transport.router import Router
 

@@ -17,8 +17,8 @@ from bodega.node.parameter_record import RECORD_FILE_NAME, read_record
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import InputError
 from bodega.protocol.identity import TlsIdentity
-from bodega.protocol.run_parameters import check_run_parameters, compute_run_parameters
-from bodega.protocol.run_settings import (
+from bodega.protocol.run.run_parameters import check_run_parameters, compute_run_parameters
+from bodega.protocol.run.run_settings import (
     RunSettings,
 )
 from bodega.protocol.topology import Topology

@@ -16,7 +16,7 @@ from bodega.cluster.exclusions.snapshot import count_tags, merge_exclusions
 from bodega.cluster.handover.old_runs import RunState
 from bodega.cluster.handover.seal import get_seal
 from bodega.ledger.live_state import LiveState
-from bodega.protocol.exclusions import ExclusionPolicy, MemberExclusions
+from bodega.protocol.records.exclusions import ExclusionPolicy, MemberExclusions
 
 
 class BackupContent(NamedTuple):

@@ -24,8 +24,8 @@ from bodega.cluster.handover.seal import Seal, fetch_seal, get_seal, release_sea
 from bodega.cluster.health.history_check import describe_stale_ledger
 from bodega.ledger.live_state import LiveState
 from bodega.protocol.errors import ConflictError
-from bodega.protocol.exclusions import ExclusionPolicy, MemberExclusions
 from bodega.protocol.ledger_messages import GetLedgerSummary
+from bodega.protocol.records.exclusions import ExclusionPolicy, MemberExclusions
 from bodega.transport.router import Router
 
 logger = logging.getLogger(__name__)

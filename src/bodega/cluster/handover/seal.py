@@ -13,10 +13,10 @@ from typing import NamedTuple
 
 from bodega.cluster.access.roster_exchange import LEDGER_TIMEOUT_SECONDS
 from bodega.ledger.live_state import LiveState
-from bodega.protocol.backup_messages import BackupRecord, ChangeBackupRecord
 from bodega.protocol.errors import ConflictError
-from bodega.protocol.exclusion_messages import GetExclusionPolicies, SuspendExclusions
 from bodega.protocol.ledger_messages import GetAggregationState
+from bodega.protocol.records.exclusion_messages import GetExclusionPolicies, SuspendExclusions
+from bodega.protocol.run.backup_messages import BackupRecord, ChangeBackupRecord
 from bodega.transport.ordered_changes import send_change
 from bodega.transport.router import Router
 

@@ -43,8 +43,8 @@ from bodega.protocol.errors import (
     RetryableError,
 )
 from bodega.protocol.ledger_messages import SetTopology, WatchControlState
-from bodega.protocol.manifest import TagScheme
-from bodega.protocol.run_settings import ChangeRunSettings
+from bodega.protocol.run.manifest import TagScheme
+from bodega.protocol.run.run_settings import ChangeRunSettings
 from bodega.protocol.topology import LEDGER_GROUP, ProcessInfo, ProcessRole, Topology, is_loopback_host
 from bodega.runtime.paths import list_directory, path_exists
 from bodega.runtime.tasks import run_blocking

@@ -7,7 +7,7 @@ from collections.abc import Mapping
 from bodega.client.recipe import find_pinned_recipe
 from bodega.client.sources.run_identity import PLAIN_TEXT_REASON
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import Normalization, TagManifest
+from bodega.protocol.run.manifest import Normalization, TagManifest
 from bodega.protocol.versions import CLUSTER_VERSION_6
 
 logger = logging.getLogger(__name__)

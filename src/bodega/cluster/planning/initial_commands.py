@@ -3,7 +3,7 @@
 from bodega.cluster.access.roster import Roster
 from bodega.cluster.planning.plan import ClusterPlan
 from bodega.ledger import commands
-from bodega.protocol.outliers import LimitKind
+from bodega.protocol.model.outliers import LimitKind
 
 
 def plan_initial_commands(plan: ClusterPlan, roster: Roster) -> tuple[bytes, ...]:

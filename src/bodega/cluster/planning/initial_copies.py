@@ -6,9 +6,9 @@ from pathlib import Path
 from bodega.aggregation.initial_model import SHARE_DIRECTORY_NAME, format_slice_file_name, list_share_indexes
 from bodega.client.models.model_files import map_file, write_model_file
 from bodega.cluster.planning.plan import ClusterPlan
-from bodega.protocol.buffers import BufferList, unmap_pages
 from bodega.protocol.digests import hash_blob
-from bodega.protocol.slices import ModelLayout
+from bodega.protocol.model.slices import ModelLayout
+from bodega.protocol.stores.buffers import BufferList, unmap_pages
 from bodega.protocol.tensors import Tensors, view_tensors
 from bodega.protocol.versions import CLUSTER_VERSION_6
 from bodega.transport.service import INITIAL_MODEL_FILE_NAME

@@ -17,11 +17,9 @@ from bodega.client.models.model_files import (
 )
 from bodega.client.models.saved_layout import convert_to_loaded_layout
 from bodega.codec.trimmed_norm import estimate_trimmed_norm
-from bodega.protocol.buffers import BufferList
 from bodega.protocol.errors import InputError
 from bodega.protocol.limits import MAX_MODEL_BYTES
-from bodega.protocol.manifest import TensorSpec
-from bodega.protocol.model_metadata import (
+from bodega.protocol.model.model_metadata import (
     BUFFER_NAMES_KEY,
     FROZEN_HASH_KEY,
     FROZEN_TENSORS_KEY,
@@ -29,7 +27,9 @@ from bodega.protocol.model_metadata import (
     list_buffer_names,
     mark_buffers,
 )
-from bodega.protocol.outliers import ModelNorms
+from bodega.protocol.model.outliers import ModelNorms
+from bodega.protocol.run.manifest import TensorSpec
+from bodega.protocol.stores.buffers import BufferList
 from bodega.protocol.tensors import (
     Tensors,
     describe_tensors,

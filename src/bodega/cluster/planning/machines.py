@@ -10,7 +10,7 @@ from typing import Annotated, Any
 import msgspec
 
 from bodega.protocol.errors import InputError
-from bodega.protocol.slices import MIN_SLICE_BYTES
+from bodega.protocol.model.slices import MIN_SLICE_BYTES
 from bodega.protocol.topology import ProcessInfo, ProcessRole, is_loopback_host
 from bodega.transport.tls import split_address
 

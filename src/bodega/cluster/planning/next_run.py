@@ -11,10 +11,15 @@ from bodega.ledger.live_state import LiveState
 from bodega.node.topology_changes import add_processes
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import TEMPLATE_VARIABLES_IDENTITY_VERSION, Aggregation
-from bodega.protocol.model_metadata import RECIPE_KEY
-from bodega.protocol.outliers import LimitKind, NormLimits
-from bodega.protocol.run_settings import LIMIT_SECTIONS, RunSettings, check_member_quota, get_initial_settings
+from bodega.protocol.model.model_metadata import RECIPE_KEY
+from bodega.protocol.model.outliers import LimitKind, NormLimits
+from bodega.protocol.run.manifest import TEMPLATE_VARIABLES_IDENTITY_VERSION, Aggregation
+from bodega.protocol.run.run_settings import (
+    LIMIT_SECTIONS,
+    RunSettings,
+    check_member_quota,
+    get_initial_settings,
+)
 from bodega.protocol.topology import Topology
 
 logger = logging.getLogger(__name__)

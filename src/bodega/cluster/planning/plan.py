@@ -14,11 +14,11 @@ from bodega.protocol.config import (
     NodeConfig,
 )
 from bodega.protocol.errors import InputError
-from bodega.protocol.exclusions import ExclusionPolicy
 from bodega.protocol.identity import Peer, Role, TlsIdentity
-from bodega.protocol.manifest import RunManifest, TensorSpec
-from bodega.protocol.outliers import NormLimits
-from bodega.protocol.run_settings import (
+from bodega.protocol.model.outliers import NormLimits
+from bodega.protocol.records.exclusions import ExclusionPolicy
+from bodega.protocol.run.manifest import RunManifest, TensorSpec
+from bodega.protocol.run.run_settings import (
     RunSettings,
 )
 from bodega.protocol.topology import LEDGER_GROUP, ProcessInfo, ProcessRole, Topology, format_shard_group

@@ -10,7 +10,7 @@ from bodega.cluster.health.diagnosis import Problem
 from bodega.node.parameter_record import read_record, write_record
 from bodega.node.status_poll import StatusPoll
 from bodega.protocol.errors import BodegaError
-from bodega.protocol.run_parameters import (
+from bodega.protocol.run.run_parameters import (
     CompareClusterFile,
     GetRunParameters,
     compute_run_parameters,

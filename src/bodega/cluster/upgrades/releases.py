@@ -4,7 +4,7 @@ import msgspec
 
 from bodega.node.status_poll import StatusPoll
 from bodega.protocol.ledger_messages import LedgerSummary, WatchControlState
-from bodega.protocol.manifest import RunManifest
+from bodega.protocol.run.manifest import RunManifest
 from bodega.protocol.topology import ControlState, Topology
 from bodega.protocol.versions import LATEST_CLUSTER_VERSION, check_cluster_version
 from bodega.transport.router import Router

@@ -28,7 +28,7 @@ from bodega.integrations.model.model_tensors import (
     view_as_tensor,
 )
 from bodega.protocol.errors import InputError
-from bodega.protocol.model_metadata import (
+from bodega.protocol.model.model_metadata import (
     ADAPTER_CONFIG_KEY,
     ADAPTER_LAYOUT_KEY,
     HEAD_NAMES,

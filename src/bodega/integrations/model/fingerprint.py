@@ -30,7 +30,7 @@ from bodega.integrations.parallel.sharding import (
     is_model_sharded,
 )
 from bodega.protocol.errors import InputError
-from bodega.protocol.model_metadata import (
+from bodega.protocol.model.model_metadata import (
     ADAPTER_CONFIG_KEY,
     FROZEN_HASH_KEY,
     FROZEN_TENSORS_KEY,

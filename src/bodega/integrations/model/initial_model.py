@@ -18,7 +18,7 @@ from bodega.integrations.model.fingerprint import create_fingerprint, list_froze
 from bodega.integrations.model.model_tensors import NamedTensors, is_buffer, list_tensors, unwrap_model
 from bodega.integrations.parallel.sharding import is_model_sharded
 from bodega.protocol.errors import InputError
-from bodega.protocol.model_metadata import BUFFER_NAMES_KEY
+from bodega.protocol.model.model_metadata import BUFFER_NAMES_KEY
 
 _FLOAT_DTYPES = (torch.float64, torch.float32, torch.float16, torch.bfloat16)
 _INTEGER_DTYPES = (torch.int64, torch.int32, torch.int16, torch.int8, torch.uint8)

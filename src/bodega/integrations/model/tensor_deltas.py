@@ -1,6 +1,6 @@
 """Computes an update's deltas on the host, from pieces of the trained tensors that have a bounded size.
 
-protocol/rotated_blocks.py specifies the encoded format. See journal/connector-overhead.md.
+protocol/model/rotated_blocks.py specifies the encoded format. See journal/connector-overhead.md.
 """
 
 from typing import Any
@@ -12,7 +12,7 @@ from bodega.client.models.model import PIECE_ELEMENTS, ModelTensor
 from bodega.client.training.rotated_delta import RotatedDelta
 from bodega.codec.rotation import encode_blocks
 from bodega.integrations.model.model_tensors import convert_to_array, view_as_tensor
-from bodega.protocol.rotated_blocks import ROTATED_BLOCK_ELEMENTS, compute_tensor_start, get_bit_count
+from bodega.protocol.model.rotated_blocks import ROTATED_BLOCK_ELEMENTS, compute_tensor_start, get_bit_count
 from bodega.runtime.parallel import call_in_threads
 
 _COPIED_ELEMENTS = 16 * PIECE_ELEMENTS  # Of one copy from the device, which several threads then encode.

@@ -14,7 +14,11 @@ from bodega.client.models.saved_layout import has_other_saved_layout
 from bodega.integrations.model.initial_model import describe_initial_model
 from bodega.integrations.model.model_tensors import convert_to_array
 from bodega.protocol.errors import InputError
-from bodega.protocol.model_metadata import TRANSFORMERS_CONFIGS_KEY, TransformersConfigs, encode_compressed
+from bodega.protocol.model.model_metadata import (
+    TRANSFORMERS_CONFIGS_KEY,
+    TransformersConfigs,
+    encode_compressed,
+)
 from bodega.protocol.tensors import Tensors
 
 

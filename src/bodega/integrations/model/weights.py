@@ -43,8 +43,8 @@ from bodega.integrations.parallel.sharding import (
 from bodega.integrations.parallel.wrappers import check_rank_count
 from bodega.integrations.steps.step_losses import StepLosses
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import TensorSpec
-from bodega.protocol.rotated_blocks import ROTATED_DTYPES, count_rotated_blocks
+from bodega.protocol.model.rotated_blocks import ROTATED_DTYPES, count_rotated_blocks
+from bodega.protocol.run.manifest import TensorSpec
 from bodega.protocol.tensors import DTYPE_NAMES, Tensors, describe_tensors
 
 Submission: TypeAlias = SubmitResult | Future[SubmitResult] | None

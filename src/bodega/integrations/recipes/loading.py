@@ -26,7 +26,7 @@ from bodega.integrations.recipes.text_checks import check_vocabulary
 from bodega.protocol.config import Credentials
 from bodega.protocol.errors import InputError
 from bodega.protocol.limits import DEFAULT_MIN_RECORDS
-from bodega.protocol.model_metadata import BUFFER_NAMES_KEY, RECIPE_KEY, encode_compressed
+from bodega.protocol.model.model_metadata import BUFFER_NAMES_KEY, RECIPE_KEY, encode_compressed
 from bodega.protocol.tensors import Tensors
 
 

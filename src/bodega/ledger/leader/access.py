@@ -13,10 +13,10 @@ from bodega.ledger import commands
 from bodega.ledger.change_log import attribute_change
 from bodega.ledger.leader.revocation_gate import authorize_requester, check_revocation
 from bodega.ledger.state import LedgerState
-from bodega.protocol import access_messages as messages
 from bodega.protocol import revocations
-from bodega.protocol.access_messages import AccessRecords, OperatorRecord
-from bodega.protocol.enrollment_messages import EARLIER_RUN_MESSAGE, CertifyMember, EnrollMember
+from bodega.protocol.access import access_messages as messages
+from bodega.protocol.access.access_messages import AccessRecords, OperatorRecord
+from bodega.protocol.access.enrollment_messages import EARLIER_RUN_MESSAGE, CertifyMember, EnrollMember
 from bodega.protocol.errors import AccessDeniedError, BodegaError, ConflictError, InputError
 from bodega.protocol.identity import DIRECTORY_OPERATOR_NAME, SERVER_ROLES, KeyBinding, LedgerKeys, Peer, Role
 from bodega.protocol.limits import MAX_MEMBER_NAME_LENGTH

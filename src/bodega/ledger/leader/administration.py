@@ -6,13 +6,13 @@ from typing import Any
 from bodega.ledger import commands
 from bodega.ledger.leader.term import LeaderTerm
 from bodega.protocol import ledger_messages as messages
-from bodega.protocol.backup_messages import ChangeBackupRecord
+from bodega.protocol.access.member_messages import MAX_NAMES_PER_MESSAGE, ListMemberNames, RecordMemberNames
 from bodega.protocol.errors import (
     ConflictError,
 )
 from bodega.protocol.identity import Peer
-from bodega.protocol.member_messages import MAX_NAMES_PER_MESSAGE, ListMemberNames, RecordMemberNames
-from bodega.protocol.run_settings import (
+from bodega.protocol.run.backup_messages import ChangeBackupRecord
+from bodega.protocol.run.run_settings import (
     ChangeRunSettings,
     check_member_quota,
     validate_changes,

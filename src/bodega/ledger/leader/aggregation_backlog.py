@@ -6,7 +6,7 @@ import collections
 from bodega.ledger.history import History
 from bodega.ledger.live_state import LiveState
 from bodega.protocol.ledger_messages import AcceptedUpdate
-from bodega.protocol.weights import MAX_CONCURRENT_SHARE
+from bodega.protocol.model.weights import MAX_CONCURRENT_SHARE
 
 _MAX_BACKLOG_SHARE = 1.001  # One round. Nominal shares that add up to 1 may round to more.
 _MAX_BACKLOG_COUNT = 16_384  # Bounds the updates that a new leader reads.

@@ -10,8 +10,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from bodega.ledger.commands import AccessRecordsCommand, encode_command
 from bodega.ledger.history import History
 from bodega.ledger.live_state import LiveState
-from bodega.protocol import attestations as messages
-from bodega.protocol.access_messages import AccessRecords
+from bodega.protocol.access.access_messages import AccessRecords
 from bodega.protocol.errors import (
     AccessDeniedError,
     BodegaError,
@@ -22,6 +21,7 @@ from bodega.protocol.errors import (
 )
 from bodega.protocol.identity import Peer
 from bodega.protocol.receipts import compute_mac
+from bodega.protocol.records import attestations as messages
 from bodega.raft.interface import Leadership
 from bodega.transport.ledger_keys import derive_issuer_key
 from bodega.transport.service import ServiceContext

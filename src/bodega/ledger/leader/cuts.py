@@ -8,8 +8,8 @@ published a checkpoint that ends there. Cuts are not replicated: a new leader cr
 import msgspec
 
 from bodega.ledger.state import LedgerState
-from bodega.protocol.backup_messages import LedgerCutPage, ReadLedgerCut
 from bodega.protocol.digests import hash_blob
+from bodega.protocol.run.backup_messages import LedgerCutPage, ReadLedgerCut
 from bodega.raft.interface import Leadership
 
 _MAX_CUT_COUNT = 4

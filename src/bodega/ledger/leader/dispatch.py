@@ -18,15 +18,21 @@ from bodega.ledger.state import LedgerState
 from bodega.ledger.storage.database import LedgerDatabase
 from bodega.ledger.version_schedule import VersionSchedule
 from bodega.protocol import ledger_messages as messages
-from bodega.protocol.backup_messages import ChangeBackupRecord
-from bodega.protocol.curves import GetCurves, ReportEvaluation
+from bodega.protocol.access.member_messages import ListMemberNames, RecordMemberNames
 from bodega.protocol.identity import Peer
-from bodega.protocol.member_messages import ListMemberNames, RecordMemberNames
 from bodega.protocol.request import GroupRequest
-from bodega.protocol.run_settings import (
+from bodega.protocol.run.backup_messages import ChangeBackupRecord
+from bodega.protocol.run.curves import GetCurves, ReportEvaluation
+from bodega.protocol.run.run_settings import (
     ChangeRunSettings,
 )
-from bodega.protocol.steering_messages import FinishRun, GetSteering, SetPaused, SetSchedule, WaitUntilResumed
+from bodega.protocol.run.steering_messages import (
+    FinishRun,
+    GetSteering,
+    SetPaused,
+    SetSchedule,
+    WaitUntilResumed,
+)
 from bodega.raft.interface import Leadership
 from bodega.transport.service import ServiceContext
 

@@ -12,7 +12,7 @@ import functools
 import random
 from typing import TypeAlias
 
-from bodega.protocol.store_messages import BlobKey, CheckBlob
+from bodega.protocol.stores.store_messages import BlobKey, CheckBlob
 from bodega.protocol.topology import Topology
 from bodega.transport.router import CALL_TIMEOUT_SECONDS, Router
 

@@ -9,7 +9,6 @@ from bodega.ledger.leader.clock import LedgerClock
 from bodega.ledger.leader.term import LeaderTerm, raise_if_error
 from bodega.ledger.settings import LedgerSettings
 from bodega.protocol import ledger_messages as messages
-from bodega.protocol.backlog_reports import SessionBacklog
 from bodega.protocol.errors import (
     OutcomeUnknownError,
     RequestRefusedError,
@@ -19,6 +18,7 @@ from bodega.protocol.errors import (
 )
 from bodega.protocol.history import HistoryMark
 from bodega.protocol.identity import Peer
+from bodega.protocol.model.backlog_reports import SessionBacklog
 from bodega.raft.settings import MAX_COMMAND_BYTES
 
 _MIN_REPLIES_PER_ITERATION = 24

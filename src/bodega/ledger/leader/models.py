@@ -16,7 +16,7 @@ from bodega.protocol.errors import (
     OutcomeUnknownError,
 )
 from bodega.protocol.identity import Peer, Role
-from bodega.protocol.manifest import Aggregation
+from bodega.protocol.run.manifest import Aggregation
 
 _MAX_LISTED_ROWS = 16_384  # Updates, or slices of model versions, so that a reply fits a frame.
 

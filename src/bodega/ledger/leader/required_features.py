@@ -4,11 +4,11 @@ from collections.abc import Iterable
 
 from bodega.ledger.commands import FeatureCommand, encode_command
 from bodega.ledger.live_state import LiveState
-from bodega.protocol import features
-from bodega.protocol.encodings import get_upload_encoding
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import Aggregation, Encoding, RunManifest
-from bodega.protocol.model_metadata import has_declared_buffers
+from bodega.protocol.model.encodings import get_upload_encoding
+from bodega.protocol.model.model_metadata import has_declared_buffers
+from bodega.protocol.run import features
+from bodega.protocol.run.manifest import Aggregation, Encoding, RunManifest
 from bodega.protocol.versions import CLUSTER_VERSION_6, RELEASE, check_cluster_version
 from bodega.raft.interface import Leadership
 

@@ -7,12 +7,18 @@ from bodega.ledger.accounting import AccountingRequest, handle_accounting_reques
 from bodega.ledger.leader.term import LeaderTerm
 from bodega.ledger.steering import create_directive, create_steering_report
 from bodega.protocol import ledger_messages as messages
-from bodega.protocol.curves import MAX_LOSS, Evaluation, GetCurves, ReportEvaluation, is_valid_loss
 from bodega.protocol.errors import (
     InputError,
 )
 from bodega.protocol.identity import Peer
-from bodega.protocol.steering_messages import FinishRun, GetSteering, SetPaused, SetSchedule, WaitUntilResumed
+from bodega.protocol.run.curves import MAX_LOSS, Evaluation, GetCurves, ReportEvaluation, is_valid_loss
+from bodega.protocol.run.steering_messages import (
+    FinishRun,
+    GetSteering,
+    SetPaused,
+    SetSchedule,
+    WaitUntilResumed,
+)
 
 
 class RunControlServer:

@@ -18,11 +18,8 @@ from bodega.ledger.state import LedgerState
 from bodega.ledger.steering import compute_learning_rate
 from bodega.ledger.weights.outlier_rule import OutlierRule
 from bodega.ledger.weights.update_decider import UpdateDecider
-from bodega.protocol.backlog_reports import SessionBacklog
 from bodega.protocol.blobs import format_update_blob_name
-from bodega.protocol.curves import read_loss
 from bodega.protocol.errors import ConflictError, InputError
-from bodega.protocol.features import SAMPLED_UPLOADS
 from bodega.protocol.ledger_messages import (
     AcceptUpdate,
     AssignSampling,
@@ -31,10 +28,13 @@ from bodega.protocol.ledger_messages import (
     PublishModelVersion,
     Verdict,
 )
-from bodega.protocol.manifest import Aggregation
-from bodega.protocol.outliers import ModelNorms
-from bodega.protocol.sampled_blocks import UNSAMPLED, Sampling
-from bodega.protocol.store_messages import BlobKey
+from bodega.protocol.model.backlog_reports import SessionBacklog
+from bodega.protocol.model.outliers import ModelNorms
+from bodega.protocol.model.sampled_blocks import UNSAMPLED, Sampling
+from bodega.protocol.run.curves import read_loss
+from bodega.protocol.run.features import SAMPLED_UPLOADS
+from bodega.protocol.run.manifest import Aggregation
+from bodega.protocol.stores.store_messages import BlobKey
 from bodega.protocol.topology import Topology
 from bodega.raft.interface import Leadership
 from bodega.transport.service import ServiceContext

@@ -15,7 +15,6 @@ from bodega.ledger.settings import LedgerSettings
 from bodega.ledger.state import LedgerState
 from bodega.ledger.steering import create_directive
 from bodega.ledger.storage.database import LedgerDatabase
-from bodega.protocol.backlog_reports import SessionBacklog
 from bodega.protocol.errors import (
     BodegaError,
     HistoryLostError,
@@ -24,7 +23,8 @@ from bodega.protocol.errors import (
 )
 from bodega.protocol.history import HistoryMark
 from bodega.protocol.identity import Peer
-from bodega.protocol.steering import Directive
+from bodega.protocol.model.backlog_reports import SessionBacklog
+from bodega.protocol.run.steering import Directive
 from bodega.raft.interface import Leadership
 from bodega.runtime.waiting import ChangeSignal
 from bodega.transport.service import ServiceContext

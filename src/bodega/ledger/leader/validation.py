@@ -10,10 +10,10 @@ from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import AccessDeniedError, InputError
 from bodega.protocol.ledger_messages import AcceptUpdate
 from bodega.protocol.limits import MAX_UPDATE_RECORDS
-from bodega.protocol.manifest import WorkUnit
-from bodega.protocol.offset_ranges import read_ranges
 from bodega.protocol.receipts import is_valid_blob_receipt, sign_claims
-from bodega.protocol.store_messages import BlobKey
+from bodega.protocol.records.offset_ranges import read_ranges
+from bodega.protocol.run.manifest import WorkUnit
+from bodega.protocol.stores.store_messages import BlobKey
 
 _MAX_WORK_PER_RECORD = 2**24  # Keeps the sums over a run within 64 bits.
 

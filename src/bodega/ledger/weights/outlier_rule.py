@@ -19,9 +19,9 @@ from bodega.ledger.weights.outliers import (
     scale_norms,
 )
 from bodega.migrations.ledger.format_4_outliers import Format4OutlierRule
-from bodega.protocol.manifest import TensorSpec
-from bodega.protocol.model_metadata import has_lora_tensors
-from bodega.protocol.outliers import LimitKind, ModelNorms, NormLimits, Outlier
+from bodega.protocol.model.model_metadata import has_lora_tensors
+from bodega.protocol.model.outliers import LimitKind, ModelNorms, NormLimits, Outlier
+from bodega.protocol.run.manifest import TensorSpec
 from bodega.protocol.tensors import CONSTANT_INTEGER_SUFFIX, FLOAT_DTYPE_NAMES
 
 _DEFAULT_RATIO = NormLimits().max_ratio

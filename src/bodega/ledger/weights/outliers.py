@@ -11,7 +11,7 @@ import numpy as np
 import numpy.typing as npt
 
 from bodega.ledger.weights.stated_work import MAX_PLAUSIBLE_TOKENS
-from bodega.protocol.outliers import REPORTED_NORM_RATIO, NormLimits
+from bodega.protocol.model.outliers import REPORTED_NORM_RATIO, NormLimits
 
 MIN_OTHER_MEMBER_COUNT = 3  # With fewer samples, one member would set the median.
 MAX_WORK_SCALING = 4.0  # How far stated work scales a sample beyond the ratio of the records, by default.

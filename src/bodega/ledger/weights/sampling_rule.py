@@ -7,7 +7,7 @@ the number of members if each update's divisor * share is constant. Nothing of t
 import collections
 
 from bodega.ledger.weights.weighting import Weighting
-from bodega.protocol.sampled_blocks import SAMPLE_DIVISORS, Sampling
+from bodega.protocol.model.sampled_blocks import SAMPLE_DIVISORS, Sampling
 
 
 class SamplingRule:

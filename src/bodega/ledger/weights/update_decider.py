@@ -18,9 +18,9 @@ from bodega.ledger.weights.sampling_rule import SamplingRule
 from bodega.ledger.weights.update_recorder import create_update, get_update_norms
 from bodega.ledger.weights.weight_rule import WeightRule
 from bodega.ledger.weights.weighting import Weighting
-from bodega.protocol.backlog_reports import SessionBacklog
 from bodega.protocol.errors import InputError, SampleRefusedError
 from bodega.protocol.ledger_messages import AcceptedUpdate, GetRebaseVersion, ModelVersion
+from bodega.protocol.model.backlog_reports import SessionBacklog
 
 
 class _Projection(msgspec.Struct):

@@ -14,8 +14,8 @@ from bodega.migrations.ledger.format_2_replay import Format2Replay
 from bodega.migrations.ledger.format_4_outliers import Format4OutlierRule
 from bodega.migrations.ledger.format_4_weights import Format4WeightRule
 from bodega.protocol.ledger_messages import AcceptedUpdate
-from bodega.protocol.manifest import Aggregation, RunManifest
-from bodega.protocol.outliers import Outlier
+from bodega.protocol.model.outliers import Outlier
+from bodega.protocol.run.manifest import Aggregation, RunManifest
 
 # A member's refusals are kept while their sessions are open, and its last ones after that. A session that
 # has this many can submit nothing more, so that a refusal stays final and the state stays bounded.

@@ -15,7 +15,7 @@ from bodega.ledger.weights.weighting import Peak, Task, Weighting, WorkStatement
 from bodega.migrations.ledger.format_4_weights import Format4WeightRule
 from bodega.protocol.ledger_messages import AcceptedUpdate
 from bodega.protocol.limits import DEFAULT_MAX_RECORDS, MAX_UPDATE_RECORDS
-from bodega.protocol.weights import CountedWork, OuterStep, WeightDecision
+from bodega.protocol.model.weights import CountedWork, OuterStep, WeightDecision
 
 _OUTGROWN_RECORD_COUNT = MAX_UPDATE_RECORDS + 1  # As a task's `reported_count`, it cancels the task's limit.
 

@@ -17,7 +17,7 @@ from typing import Self, TypeAlias
 import msgspec
 
 from bodega.protocol.ledger_messages import AcceptedUpdate
-from bodega.protocol.weights import CountedWork, UpdateWeight, WeightDecision
+from bodega.protocol.model.weights import CountedWork, UpdateWeight, WeightDecision
 
 # By member number, oldest first: the work and the record count of its last update that stated work.
 WorkStatements: TypeAlias = dict[int, tuple[int, int]]

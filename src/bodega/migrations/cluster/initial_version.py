@@ -12,8 +12,8 @@ from bodega.cluster.planning.initial_model import compute_model_norms
 from bodega.protocol.digests import hash_blob
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import ListModelVersions, ModelVersion
-from bodega.protocol.manifest import Aggregation
-from bodega.protocol.outliers import ModelNorms
+from bodega.protocol.model.outliers import ModelNorms
+from bodega.protocol.run.manifest import Aggregation
 from bodega.protocol.tensors import view_tensors
 from bodega.protocol.timeouts import QUERY_TIMEOUT_SECONDS
 from bodega.protocol.topology import ProcessRole

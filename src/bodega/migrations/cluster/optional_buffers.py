@@ -4,8 +4,8 @@ import fnmatch
 
 from bodega.cluster.planning.plan import ClusterPlan
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import Aggregation
-from bodega.protocol.model_metadata import create_update_schema, list_unmarked_floats
+from bodega.protocol.model.model_metadata import create_update_schema, list_unmarked_floats
+from bodega.protocol.run.manifest import Aggregation
 
 
 def select_optional_buffers(

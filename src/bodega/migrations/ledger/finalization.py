@@ -9,7 +9,7 @@ from pathlib import Path
 from bodega.ledger.commands import ClusterVersionCommand
 from bodega.migrations.messages import Finalization
 from bodega.protocol.errors import CorruptionError
-from bodega.protocol.run_settings import RunSettings
+from bodega.protocol.run.run_settings import RunSettings
 from bodega.protocol.versions import create_unfinalized_error
 from bodega.runtime.checked_file import read_checked_file, write_checked_file
 from bodega.runtime.disk import Disk

@@ -13,7 +13,7 @@ import msgspec
 from bodega.ledger.history import History, UpdateEntry
 from bodega.ledger.live_state import DeferredUpdate, LiveState
 from bodega.ledger.weights.weighting import Sample
-from bodega.protocol.weights import UpdateWeight
+from bodega.protocol.model.weights import UpdateWeight
 
 _CLIP_RATIO = 4.0
 _MIN_SAMPLE_COUNT = 3

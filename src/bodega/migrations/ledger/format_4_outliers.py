@@ -8,7 +8,7 @@ import math
 
 from bodega.ledger.weights.outliers import MAX_WORK_SCALING, NormSample, NormSamples, UpdateNorms, scale_norm
 from bodega.ledger.weights.stated_work import MAX_PLAUSIBLE_TOKENS
-from bodega.protocol.outliers import LimitKind, Outlier
+from bodega.protocol.model.outliers import LimitKind, Outlier
 
 _UNSTATED_TOKENS_PER_RECORD = 2**13  # For the limit on the integers of an update that states no work.
 _MIN_MODEL_FRACTION = 1 / 60  # The default ratio then admits half of the initial model's norm.

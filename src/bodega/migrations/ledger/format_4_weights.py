@@ -13,7 +13,7 @@ import statistics
 from bodega.ledger.weights.stated_work import MAX_PLAUSIBLE_TOKENS, scale_other_statements
 from bodega.ledger.weights.weighting import Peak, Weighting
 from bodega.protocol.ledger_messages import AcceptedUpdate
-from bodega.protocol.weights import CountedWork, UpdateWeight, WeightDecision
+from bodega.protocol.model.weights import CountedWork, UpdateWeight, WeightDecision
 
 
 class Format4WeightRule:

@@ -20,8 +20,8 @@ from bodega.ledger.commands import (
 from bodega.ledger.state import LedgerState, may_be_truncated
 from bodega.protocol.history import HistoryMark
 from bodega.protocol.ledger_messages import Lease
-from bodega.protocol.manifest import Aggregation, RunManifest
-from bodega.protocol.run_parameters import ShardPosition
+from bodega.protocol.run.manifest import Aggregation, RunManifest
+from bodega.protocol.run.run_parameters import ShardPosition
 
 # A deadline that was renewed before the checkpoint explains one tick, and the replay cannot know it.
 _MAX_UNEXPLAINED_TICK_COUNT = 2

@@ -5,11 +5,11 @@ import mmap
 from collections.abc import Sequence
 
 from bodega.node.layout import get_config_path
-from bodega.protocol.encodings import find_rounded_names
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
-from bodega.protocol.manifest import Encoding, WorkUnit
-from bodega.protocol.run_parameters import check_aggregation, create_mismatch_error
+from bodega.protocol.model.encodings import find_rounded_names
+from bodega.protocol.run.manifest import Encoding, WorkUnit
+from bodega.protocol.run.run_parameters import check_aggregation, create_mismatch_error
 from bodega.protocol.tensors import count_tensor_bytes, encode_header, read_schema
 from bodega.transport.service import INITIAL_MODEL_FILE_NAME, ServiceContext
 

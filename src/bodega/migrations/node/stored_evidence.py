@@ -13,7 +13,7 @@ from bodega.node.layout import GROUPS_DIRECTORY_NAME, get_config_path
 from bodega.node.stopped_replica import iter_entries, open_database_copy
 from bodega.protocol.errors import CorruptionError
 from bodega.protocol.ledger_messages import EventBatch
-from bodega.protocol.run_parameters import ShardPosition, create_mismatch_error, format_fingerprint
+from bodega.protocol.run.run_parameters import ShardPosition, create_mismatch_error, format_fingerprint
 from bodega.protocol.topology import LEDGER_GROUP, format_shard_group
 from bodega.raft.segments import SegmentStore, read_metadata
 from bodega.raft.settings import RaftSettings

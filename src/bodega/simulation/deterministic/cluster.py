@@ -26,7 +26,6 @@ from bodega.node.parameter_record import select_parameters, write_record
 from bodega.node.process_config import read_process_config
 from bodega.node.registry import RegistryService
 from bodega.node.server import ServerProcess
-from bodega.protocol.encodings import DIFFERENCES
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.ledger_messages import (
@@ -37,9 +36,10 @@ from bodega.protocol.ledger_messages import (
     ListUpdates,
     ModelVersion,
 )
-from bodega.protocol.manifest import Aggregation, Encoding, TagScheme
+from bodega.protocol.model.encodings import DIFFERENCES
 from bodega.protocol.process_messages import GetStateDigest
-from bodega.protocol.run_parameters import compute_run_parameters
+from bodega.protocol.run.manifest import Aggregation, Encoding, TagScheme
+from bodega.protocol.run.run_parameters import compute_run_parameters
 from bodega.protocol.shard_messages import ClaimTags, RegisterTags
 from bodega.protocol.tensors import decode_tensors, encode_tensors
 from bodega.protocol.topology import LEDGER_GROUP

@@ -7,9 +7,9 @@ import random
 from bodega.client.exclusion import ExclusionReport, exclude_tags
 from bodega.cluster.planning.plan import OPERATOR
 from bodega.protocol.errors import ConflictError
-from bodega.protocol.exclusion_messages import LiftExclusions, SetExclusionQuota
-from bodega.protocol.exclusions import DEFAULT_EXCLUSION_QUOTA
 from bodega.protocol.identity import Peer, Role
+from bodega.protocol.records.exclusion_messages import LiftExclusions, SetExclusionQuota
+from bodega.protocol.records.exclusions import DEFAULT_EXCLUSION_QUOTA
 from bodega.simulation.deterministic.cluster import SimulatedCluster
 from bodega.simulation.deterministic.network import Endpoint
 from bodega.simulation.deterministic.processes import ClientProfile, MemoryCorpus, SimulatedClient

@@ -8,10 +8,10 @@ import shutil
 
 import msgspec
 
-from bodega.protocol.features import LOGGED_VERSIONS
 from bodega.protocol.ledger_messages import EnableFeature
-from bodega.protocol.manifest import Aggregation
-from bodega.protocol.steering_messages import SetPaused
+from bodega.protocol.run.features import LOGGED_VERSIONS
+from bodega.protocol.run.manifest import Aggregation
+from bodega.protocol.run.steering_messages import SetPaused
 from bodega.protocol.versions import CLUSTER_VERSION_6
 from bodega.runtime.paths import is_regular_file, list_descendants
 from bodega.simulation.deterministic.cluster import ClusterShape, SimulatedCluster

@@ -6,7 +6,7 @@ from typing import Any
 from bodega.ledger.commands import AcceptCommand, PublishCommand, decode_command
 from bodega.protocol.blobs import format_update_blob_name
 from bodega.protocol.ledger_messages import ModelVersion, Verdict
-from bodega.protocol.store_messages import BlobKey
+from bodega.protocol.stores.store_messages import BlobKey
 from bodega.simulation.deterministic.scheduler import Scheduler
 from bodega.store.service import StoreService
 

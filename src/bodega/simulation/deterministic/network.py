@@ -9,9 +9,9 @@ import math
 from collections.abc import Callable, Iterable
 from typing import Any, cast
 
-from bodega.protocol.bulk_messages import BulkTarget, BulkTicket
 from bodega.protocol.errors import AccessDeniedError
 from bodega.protocol.identity import LedgerKeys, Peer, Role
+from bodega.protocol.stores.bulk_messages import BulkTarget, BulkTicket
 from bodega.protocol.topology import ProcessInfo
 from bodega.runtime.network import TCP_INFO, Listener, ProtocolFactory
 from bodega.simulation.deterministic.scheduler import ProcessLoop, Scheduler

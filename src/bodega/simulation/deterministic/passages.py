@@ -9,7 +9,7 @@ import numpy.typing as npt
 from bodega.client.corpus import Corpus, RecordBatch
 from bodega.client.passages.corpus import PassageCorpus
 from bodega.client.passages.documents import IndexArray
-from bodega.protocol.tags import TagArray
+from bodega.protocol.records.tags import TagArray
 
 
 class _Segments:

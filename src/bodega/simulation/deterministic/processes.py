@@ -23,9 +23,9 @@ from bodega.node import layout
 from bodega.node.server import ServerProcess
 from bodega.protocol.config import Credentials, NodeConfig
 from bodega.protocol.identity import Peer
+from bodega.protocol.records.tags import TAG_BYTES, TagArray, compute_shards, decode_tags
 from bodega.protocol.request import Request
 from bodega.protocol.shard_messages import ClaimTags, LookUpTags
-from bodega.protocol.tags import TAG_BYTES, TagArray, compute_shards, decode_tags
 from bodega.protocol.versions import CLUSTER_VERSION_6
 from bodega.runtime.environment import CallObserver, Runtime
 from bodega.simulation.deterministic.disk import FaultyDisk

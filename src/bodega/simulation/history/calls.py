@@ -13,8 +13,9 @@ from typing import Any
 
 import msgspec
 
-from bodega.protocol import exclusion_messages, ledger_messages, shard_messages
+from bodega.protocol import ledger_messages, shard_messages
 from bodega.protocol.errors import BodegaError, ErrorBody, OutcomeUnknownError, decode_error, encode_error
+from bodega.protocol.records import exclusion_messages
 from bodega.protocol.request import Request, get_response_type
 
 RecordedRequest = (

@@ -6,9 +6,9 @@ from collections.abc import Callable
 import numpy as np
 
 from bodega.protocol.errors import AccessDeniedError, QuotaExceededError, decode_error
-from bodega.protocol.exclusion_messages import ExcludeTags, ExclusionStates, LiftExclusions
+from bodega.protocol.records.exclusion_messages import ExcludeTags, ExclusionStates, LiftExclusions
+from bodega.protocol.records.tags import decode_tags
 from bodega.protocol.shard_messages import TagState
-from bodega.protocol.tags import decode_tags
 from bodega.simulation.history.calls import Call
 from bodega.simulation.history.operations import (
     MAYBE_EXCLUDED,

@@ -15,8 +15,8 @@ import numpy.typing as npt
 from bodega.client.fake_trainer import FAKE_TENSOR_NAME, TILED_TENSOR_NAME
 from bodega.protocol.errors import InvariantError
 from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
+from bodega.protocol.model.weights import OuterStep
 from bodega.protocol.tensors import Tensors
-from bodega.protocol.weights import OuterStep
 from bodega.simulation.history.report import CheckReport, Promise
 
 _TOLERANCE = 1e-9

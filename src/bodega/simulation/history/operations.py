@@ -8,9 +8,9 @@ from typing import Any, Self, TypeAlias
 import numpy as np
 import numpy.typing as npt
 
-from bodega.protocol.exclusion_messages import ExcludeTags
+from bodega.protocol.records.exclusion_messages import ExcludeTags
+from bodega.protocol.records.tags import decode_tags
 from bodega.protocol.shard_messages import ClaimTags, LookUpTags, RegisterTags, Sharing, TagState
-from bodega.protocol.tags import decode_tags
 from bodega.simulation.history.calls import Call
 
 Column: TypeAlias = npt.NDArray[Any]

@@ -11,7 +11,7 @@ from collections.abc import Callable, Sequence
 
 import numpy as np
 
-from bodega.protocol.offset_ranges import read_ranges
+from bodega.protocol.records.offset_ranges import read_ranges
 from bodega.protocol.shard_messages import ClaimTags, TagState, WaitUntilSaved
 from bodega.simulation.history.calls import Call
 from bodega.simulation.history.exclusions import ExclusionChecker

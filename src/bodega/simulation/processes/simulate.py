@@ -8,7 +8,7 @@ from pathlib import Path
 
 from bodega.cluster.initialize import ClusterOptions, initialize_cluster
 from bodega.protocol.errors import InputError
-from bodega.protocol.manifest import Normalization
+from bodega.protocol.run.manifest import Normalization
 from bodega.runtime.paths import match_paths
 from bodega.simulation.processes.results import Summary, collect_results
 from bodega.simulation.processes.runner import ScheduleRunner

@@ -15,13 +15,13 @@ from typing import Any, Protocol, cast
 
 import msgspec
 
-from bodega.protocol.bulk_messages import BulkTarget, IssueBulkTicket
 from bodega.protocol.errors import BodegaError, OutcomeUnknownError, RequestRefusedError, RetryableError
 from bodega.protocol.limits import CALL_TIMEOUT_SECONDS, HANDSHAKE_TIMEOUT_SECONDS
 from bodega.protocol.request import Request
-from bodega.protocol.store_messages import BlobChunk, BlobParts, ReadBlobs, ReadChunk, ReadRange
+from bodega.protocol.stores.bulk_messages import BulkTarget, IssueBulkTicket
+from bodega.protocol.stores.store_messages import BlobChunk, BlobParts, ReadBlobs, ReadChunk, ReadRange
+from bodega.protocol.stores.upload_messages import ReplicateChunks, UploadChunk
 from bodega.protocol.topology import ProcessInfo, Topology
-from bodega.protocol.upload_messages import ReplicateChunks, UploadChunk
 from bodega.runtime.environment import Runtime
 from bodega.runtime.network import Network
 from bodega.runtime.tasks import chain_futures

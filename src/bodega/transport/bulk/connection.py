@@ -13,7 +13,7 @@ import threading
 from collections.abc import Iterable, Iterator
 from typing import Any
 
-from bodega.protocol.buffers import BlobData
+from bodega.protocol.stores.buffers import BlobData
 from bodega.runtime.buffer_pool import BufferPool
 from bodega.transport.bulk.records import RECORD_OVERHEAD_BYTES, RecordDecoder, RecordEncoder
 from bodega.transport.framing import HEADER, FramedConnection

@@ -7,9 +7,9 @@ import sys
 from collections.abc import Awaitable, Callable
 from typing import cast
 
-from bodega.protocol.bulk_messages import BULK_MAGIC, TICKET_ID_BYTES, BulkTarget, BulkTicket
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.limits import IDLE_TIMEOUT_SECONDS
+from bodega.protocol.stores.bulk_messages import BULK_MAGIC, TICKET_ID_BYTES, BulkTarget, BulkTicket
 from bodega.runtime.network import ProtocolFactory
 from bodega.transport.bulk.connection import BulkTransport, ThreadBuffers
 from bodega.transport.bulk.handover import HandoverListener, hand_over_socket

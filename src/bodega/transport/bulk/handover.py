@@ -10,7 +10,7 @@ import socket
 import struct
 from collections.abc import Awaitable, Callable
 
-from bodega.protocol.bulk_messages import TICKET_ID_BYTES, TICKET_PREFIX_BYTES, TICKET_PROCESS_ID_BYTES
+from bodega.protocol.stores.bulk_messages import TICKET_ID_BYTES, TICKET_PREFIX_BYTES, TICKET_PROCESS_ID_BYTES
 from bodega.transport.listener import SocketListener
 
 _PEER_CREDENTIALS = struct.Struct("iII")  # struct ucred: pid, uid and gid.

@@ -5,9 +5,9 @@ from typing import Any
 
 import msgspec
 
-from bodega.protocol.buffers import BufferList, wrap_buffer
-from bodega.protocol.store_messages import BlobChunk, BlobParts
-from bodega.protocol.upload_messages import ReplicateChunks, UploadChunk
+from bodega.protocol.stores.buffers import BufferList, wrap_buffer
+from bodega.protocol.stores.store_messages import BlobChunk, BlobParts
+from bodega.protocol.stores.upload_messages import ReplicateChunks, UploadChunk
 
 MIN_PAYLOAD_BYTES = 2**17  # For fewer bytes, a copy or TLS costs less than the call itself.
 

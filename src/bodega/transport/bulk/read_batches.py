@@ -10,7 +10,7 @@ from collections.abc import Callable
 from typing import Any, NamedTuple
 
 from bodega.protocol.errors import ErrorBody, decode_error
-from bodega.protocol.store_messages import (
+from bodega.protocol.stores.store_messages import (
     MAX_BATCH_READS,
     BlobParts,
     BlobRange,

@@ -20,8 +20,8 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 
-from bodega.protocol.buffers import BlobData, BufferList
-from bodega.protocol.bulk_messages import BULK_MAGIC, BulkTicket
+from bodega.protocol.stores.buffers import BlobData, BufferList
+from bodega.protocol.stores.bulk_messages import BULK_MAGIC, BulkTicket
 from bodega.runtime.buffer_pool import ALIGNMENT_BYTES, BufferPool
 from bodega.transport.bulk.payloads import MIN_PAYLOAD_BYTES
 

@@ -5,15 +5,15 @@ import collections
 from collections.abc import Callable
 from typing import NamedTuple
 
-from bodega.protocol.bulk_messages import (
+from bodega.protocol.errors import RequestRefusedError
+from bodega.protocol.identity import Peer
+from bodega.protocol.limits import HANDSHAKE_TIMEOUT_SECONDS
+from bodega.protocol.stores.bulk_messages import (
     TICKET_ID_BYTES,
     TICKET_KEY_BYTES,
     BulkTicket,
     compute_ticket_prefix,
 )
-from bodega.protocol.errors import RequestRefusedError
-from bodega.protocol.identity import Peer
-from bodega.protocol.limits import HANDSHAKE_TIMEOUT_SECONDS
 
 MAX_TICKETS_PER_PEER = 1024
 

@@ -5,11 +5,11 @@ from typing import Annotated, TypeAlias
 import msgspec
 
 from bodega.protocol.blobs import BlobReceipt
-from bodega.protocol.buffers import Payload
 from bodega.protocol.ledger_messages import AcceptUpdate, Verdict
 from bodega.protocol.limits import MAX_BLOB_RANGE_BYTES
 from bodega.protocol.request import MEMBERS, NODES, Count, Digest, Request
-from bodega.protocol.store_messages import MAX_BATCH_BLOBS, BlobName
+from bodega.protocol.stores.buffers import Payload
+from bodega.protocol.stores.store_messages import MAX_BATCH_BLOBS, BlobName
 
 MAX_SUSPECT_COUNT = 8
 

@@ -3,9 +3,9 @@
 import msgspec
 
 from bodega.protocol.ledger_messages import LedgerRequest, OrderedChange
-from bodega.protocol.manifest import WorkUnit
 from bodega.protocol.request import MEMBERS, OPERATORS, WaitSeconds
-from bodega.protocol.steering import Directive, Schedule
+from bodega.protocol.run.manifest import WorkUnit
+from bodega.protocol.run.steering import Directive, Schedule
 
 
 class SteeringReport(msgspec.Struct, frozen=True):

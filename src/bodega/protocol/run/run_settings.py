@@ -9,12 +9,12 @@ from typing import Annotated
 
 import msgspec
 
-from bodega.protocol.blob_sizes import estimate_update_bytes
 from bodega.protocol.config import NodeConfig
-from bodega.protocol.encodings import get_upload_encoding
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import OrderedChange
-from bodega.protocol.manifest import RunManifest
+from bodega.protocol.model.blob_sizes import estimate_update_bytes
+from bodega.protocol.model.encodings import get_upload_encoding
+from bodega.protocol.run.manifest import RunManifest
 
 _MAX_VALUE = 10**12  # The ledger stores milliseconds in 64 bits.
 _MAX_LIMIT = 10**15

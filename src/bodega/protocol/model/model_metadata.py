@@ -7,7 +7,7 @@ from typing import TypeVar
 
 import msgspec
 
-from bodega.protocol.manifest import Aggregation, RunManifest, TensorSpec
+from bodega.protocol.run.manifest import Aggregation, RunManifest, TensorSpec
 from bodega.protocol.tensors import FLOAT_DTYPE_NAMES, find_buffer_names
 
 StructT = TypeVar("StructT", bound=msgspec.Struct)

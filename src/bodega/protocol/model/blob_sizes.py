@@ -3,10 +3,10 @@
 import math
 from collections.abc import Mapping
 
-from bodega.protocol.encodings import describe_upload
 from bodega.protocol.limits import MIN_RETAINED_COUNT
-from bodega.protocol.manifest import Aggregation, Encoding, RunManifest, TensorSpec
-from bodega.protocol.store_messages import MAX_BATCH_BLOBS, MAX_BATCH_BYTES
+from bodega.protocol.model.encodings import describe_upload
+from bodega.protocol.run.manifest import Aggregation, Encoding, RunManifest, TensorSpec
+from bodega.protocol.stores.store_messages import MAX_BATCH_BLOBS, MAX_BATCH_BYTES
 from bodega.protocol.tensors import WIDE_INTEGER_NAMES, count_tensor_bytes
 
 _HEADER_BYTES_PER_TENSOR = 128

@@ -5,7 +5,7 @@ from typing import Annotated
 import msgspec
 
 from bodega.protocol.request import GATEWAYS, MEMBERS, Count, Digest, Request
-from bodega.protocol.store_messages import BlobName
+from bodega.protocol.stores.store_messages import BlobName
 
 CACHE_PATH_PREFIX = "/bodega/v1"  # Followed by /BLOB_NAME/TOKEN/CHUNK_INDEX.
 STORE_HEADER = "Bodega-Store"  # Names the store to ask. It is not part of the cache's key.

@@ -4,12 +4,12 @@ from typing import Annotated, Any, Self, TypeAlias
 
 import msgspec
 
-from bodega.protocol.enrollment_messages import PublicKey
+from bodega.protocol.access.enrollment_messages import PublicKey
 from bodega.protocol.identity import KeyBinding, Peer, Role, SealedCertificate
 from bodega.protocol.ledger_messages import CertificateChain, LedgerRequest, OrderedChange
-from bodega.protocol.manifest import TensorSpec
 from bodega.protocol.request import EVERYONE, MEMBERS, OPERATORS, Count
-from bodega.protocol.run_settings import RunSettings
+from bodega.protocol.run.manifest import TensorSpec
+from bodega.protocol.run.run_settings import RunSettings
 
 OPERATOR_NAME_PATTERN = r"\A[A-Za-z0-9][A-Za-z0-9_.@-]{0,63}\Z"
 OperatorName: TypeAlias = Annotated[str, msgspec.Meta(pattern=OPERATOR_NAME_PATTERN)]

@@ -8,9 +8,9 @@ import msgspec
 
 from bodega.protocol.history import HistoryMark
 from bodega.protocol.ledger_messages import LedgerRequest
-from bodega.protocol.manifest import TagManifest
 from bodega.protocol.receipts import compute_mac
 from bodega.protocol.request import MEMBERS, NODES, OPERATORS, Count
+from bodega.protocol.run.manifest import TagManifest
 from bodega.protocol.shard_messages import ShardRequest
 
 # The ledger's issuer key also signs certificates. No DER structure starts with this prefix.

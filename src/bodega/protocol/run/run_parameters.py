@@ -14,8 +14,8 @@ from bodega.protocol.errors import InputError
 from bodega.protocol.history import HistoryMark
 from bodega.protocol.identity import SERVER_ROLES
 from bodega.protocol.ledger_messages import AcceptedUpdate
-from bodega.protocol.manifest import Aggregation, RunManifest, TensorSpec
 from bodega.protocol.request import OPERATORS, Request
+from bodega.protocol.run.manifest import Aggregation, RunManifest, TensorSpec
 
 MAX_REFUSAL_LENGTH = 4096
 _MAX_LISTED_DIFFERENCE_COUNT = 4

@@ -4,8 +4,8 @@ from typing import Annotated
 
 import msgspec
 
-from bodega.protocol.exclusions import MAX_EXCLUSION_QUOTA, ExclusionPolicies, ExclusionPolicy
 from bodega.protocol.ledger_messages import LedgerRequest, OrderedChange
+from bodega.protocol.records.exclusions import MAX_EXCLUSION_QUOTA, ExclusionPolicies, ExclusionPolicy
 from bodega.protocol.request import MEMBERS, OPERATORS, Count, WaitSeconds
 from bodega.protocol.shard_messages import ShardRequest
 

@@ -13,13 +13,13 @@ from typing import Any, NamedTuple, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
-from bodega.protocol.rotated_blocks import (
+from bodega.protocol.model.rotated_blocks import (
     ROTATED_BLOCK_ELEMENTS,
     ROTATED_DTYPES,
     compute_rotated_norm,
     is_rotated,
 )
-from bodega.protocol.sampled_blocks import UNSAMPLED, Sampling
+from bodega.protocol.model.sampled_blocks import UNSAMPLED, Sampling
 
 BLOCK_ELEMENTS = 128
 BLOCK_DTYPES: Mapping[str, np.dtype[Any]] = {

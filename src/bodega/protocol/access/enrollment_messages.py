@@ -6,8 +6,8 @@ import msgspec
 
 from bodega.protocol.identity import KeyBinding, Peer, Role
 from bodega.protocol.ledger_messages import CertificateChain, LedgerRequest
-from bodega.protocol.manifest import RunManifest
 from bodega.protocol.request import GATEWAYS, MEMBERS, OPERATORS, Digest, Request
+from bodega.protocol.run.manifest import RunManifest
 from bodega.protocol.topology import Topology
 
 PublicKey: TypeAlias = Annotated[bytes, msgspec.Meta(min_length=33, max_length=33)]  # P-256, compressed.

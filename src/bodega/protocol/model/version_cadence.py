@@ -2,7 +2,7 @@
 
 import math
 
-from bodega.protocol.weights import MAX_CONCURRENT_SHARE
+from bodega.protocol.model.weights import MAX_CONCURRENT_SHARE
 
 VERSIONS_PER_TASK_DURATION = 16
 MAX_VERSION_DELAY_SECONDS = 120.0  # After an acceptance, in case that the running tasks take hours.

@@ -6,10 +6,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from bodega.protocol.buffers import BufferList
-from bodega.protocol.encodings import encode_rounded_slice
 from bodega.protocol.errors import InvariantError
-from bodega.protocol.manifest import TensorSpec
+from bodega.protocol.model.encodings import encode_rounded_slice
+from bodega.protocol.run.manifest import TensorSpec
+from bodega.protocol.stores.buffers import BufferList
 from bodega.protocol.tensors import (
     TensorBuffer,
     Tensors,

@@ -13,13 +13,13 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from bodega.protocol.buffers import BufferList
 from bodega.protocol.errors import InputError
-from bodega.protocol.features import DIFFERENCE_DOWNLOADS, ROTATED_UPLOADS, SAMPLED_UPLOADS
-from bodega.protocol.manifest import Aggregation, Encoding, RunManifest, TensorSpec
-from bodega.protocol.model_metadata import has_lora_tensors, list_buffer_names
-from bodega.protocol.quantization import count_blocks
-from bodega.protocol.rotated_blocks import ROTATED_BLOCK_ELEMENTS
+from bodega.protocol.model.model_metadata import has_lora_tensors, list_buffer_names
+from bodega.protocol.model.quantization import count_blocks
+from bodega.protocol.model.rotated_blocks import ROTATED_BLOCK_ELEMENTS
+from bodega.protocol.run.features import DIFFERENCE_DOWNLOADS, ROTATED_UPLOADS, SAMPLED_UPLOADS
+from bodega.protocol.run.manifest import Aggregation, Encoding, RunManifest, TensorSpec
+from bodega.protocol.stores.buffers import BufferList
 from bodega.protocol.tensors import count_tensor_bytes, get_dtype, view_bytes
 from bodega.protocol.versions import CLUSTER_VERSION_6
 

@@ -8,10 +8,10 @@ from typing import Annotated, TypeAlias
 
 import msgspec
 
-from bodega.protocol.buffers import Payload
 from bodega.protocol.errors import ErrorBody
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES, MAX_BLOB_RANGE_BYTES
 from bodega.protocol.request import MEMBERS, NODES, OPERATORS, Count, Digest, Request
+from bodega.protocol.stores.buffers import Payload
 
 MAX_BATCH_BLOBS = 4096
 MAX_BATCH_BYTES = 4 * 2**20

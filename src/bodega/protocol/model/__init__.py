@@ -1,0 +1,1 @@
+"""The model's slices, encodings and weights, and the requests between aggregators."""

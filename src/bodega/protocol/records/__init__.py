@@ -1,0 +1,1 @@
+"""Tags, and what is stated about records: exclusions, attestations and contributions."""

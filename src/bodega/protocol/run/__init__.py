@@ -1,0 +1,1 @@
+"""The run's manifest, parameters, settings, features and steering."""
