@@ -65,9 +65,9 @@ Each case was reproduced with the commands, as separate processes.
 | After `member revoke` in a stopped cluster, a key node that started before the ledger still answered that member. | Only the registries had run. | The command also writes the nodes' files, as 0.6.0 did. |
 | In an outage, one damaged or read-only node kept the revocation from the nodes after it. | The loop ended at the first error. | That node is skipped with a warning. |
 | After a confirmation, a restore dropped the exclusions of a serving run that 0.6.0 had resumed, and did not seal it. | Its claim made it count as sealed, although it accepted exclusions. | Only the suspension counts there. |
-| A run that was released with `--abandon` wrote to the backup, and `--keep` pruned the restore points of the run in use. 0.6.0 did so too. | That run has no seal. | The newest restore point's seal refuses it, and so does a file that `--abandon` writes to the known backups (K891 remains). Unlike 0.6.0's file of that name, it follows the release and is not empty, so a failed command of 0.6.0 does not stop the backups of the newest writer. |
+| A run that was released with `--abandon` wrote to the backup, and `--keep` pruned the restore points of the run in use. 0.6.0 did so too. | That run has no seal. | The newest restore point's seal refuses it, and so does a file that `--abandon` writes to the known backups, and, before a run's first write, the ledger of the previous writer if it serves. K891 is what remains. Never pruning another run's last restore point would end it, but would keep a second copy of all tags after every restore. Unlike 0.6.0's file of that name, it follows the release and is not empty, so a failed command of 0.6.0 does not stop the backups of the newest writer. |
 | `exclusions allow` with an unknown name failed after it had sealed the successor. | The name was checked last. | It is checked first. |
 | A restore that outlasted `failure_timeout_seconds` deactivated two of the stopped cluster's five stores, even with `--trial`. | The temporary registries saw them as failed. | They do not change the topology. |
 | If a resumed run was unreadable, a confirmed restore applied its abandoned successor's lift: 0 of 2 exclusions remained. 0.6.0 kept them. | The rewrite no longer read the resumed run's last restore point, and deleted that test. | Its exclusions are merged without the lift, and the test is back. |
 | A damaged `members.toml` or `exclusion-quotas.toml` blocked `--previous-run`, and `backup-locations` raised `UnicodeDecodeError`. | The caches were read before the ledger. | They are skipped with a warning. A next run still refuses if it has no ledger either, and a damaged list of runs is an error. |
-| In an outage, a gateway on another machine missed a revocation. 0.6.0 did so too. | Only the ledger and a node's own files deliver one. | Open (K890). It needs a new request to every process, which must also save the revocation. |
+| In an outage, a gateway on another machine missed a revocation. 0.6.0 did so too. | Only the ledger and a node's own files deliver one. | The command sends it to every process, which saves it with its control state. A named operator's file lists no members then, so it revokes the name's keys unchecked. Forwarding saved revocations to the ledger was rejected: a gateway could then revoke anyone. |

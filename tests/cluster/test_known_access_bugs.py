@@ -10,9 +10,6 @@ from click.testing import CliRunner
 from bodega.cli.main import main
 from bodega.cluster import launcher
 from bodega.cluster.access import revocation
-from bodega.node.supervisor import terminate_pids
-from bodega.protocol.process_messages import GetProcessStatus
-from bodega.protocol.topology import ProcessRole
 from bodega.runtime.volatile_memory import delete_orphaned_pages
 from tests.cluster import test_replaced_runs
 from tests.cluster.commands import run_command
@@ -63,30 +60,3 @@ def test_revocation_outlasts_a_rollback_of_several_machines(cluster, tmp_path):
         run_command("member", "reissue", cluster.path, "press", "--output", tmp_path / "new.toml")
     serve_nodes(cluster)
     assert is_key_refused(tmp_path / "press.toml")
-
-
-K890_MARK = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K890: only the ledger and node files deliver a revocation"
-)
-
-
-@pytest.mark.parametrize("is_remote", [False, pytest.param(True, marks=K890_MARK)])
-def test_revocation_in_an_outage_reaches_a_responding_gateway(cluster, tmp_path, monkeypatch, is_remote):
-    topology, directory = cluster.read_topology(), cluster.path
-    if is_remote:
-        directory = shutil.copytree(cluster.path, tmp_path / "copy", ignore=shutil.ignore_patterns("nodes"))
-    registries = [topology.processes[name] for name in topology.get_process_names(ProcessRole.REGISTRY)]
-    terminate_pids([cluster.get_local_process(process).read_pid() for process in registries])
-    monkeypatch.setattr(revocation, "LEDGER_TIMEOUT_SECONDS", 0.1)
-    monkeypatch.setattr(revocation, "OUTAGE_TIMEOUT_SECONDS", 1.0)
-    result = CliRunner().invoke(main, ["member", "revoke", str(directory), "press"])
-    if "the revocation is not complete" not in result.stderr:
-        pytest.fail(result.output)
-
-    async def fetch_revocation_count():
-        gateway_name = topology.get_process_names(ProcessRole.GATEWAY)[0]
-        async with cluster.connect_as_operator() as router:
-            status = await router.call_process(gateway_name, GetProcessStatus(), 60)
-        return status.metrics["revoked_member_count"]
-
-    assert asyncio.run(fetch_revocation_count()) > 0

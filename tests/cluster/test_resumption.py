@@ -182,11 +182,18 @@ def test_lift_of_an_abandoned_run_keeps_the_exclusions_of_an_unread_resumed_run(
         assert count_stored_exclusions(restore_backup(f"restored-{number}", *options)) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K891: the operator's file lists no backup")
+K891_MARK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K891: only the ledger has the release"
+)
+
+
+@pytest.mark.parametrize("is_stopped", [False, pytest.param(True, marks=K891_MARK)])
 def test_run_that_a_named_operator_abandoned_cannot_write_to_the_backup(
-    cluster, restore_backup, add_holder, tmp_path
+    cluster, restore_backup, add_holder, tmp_path, is_stopped
 ):
     operator_path, abandoned = add_holder("operator", cluster.path, "admin"), restore_backup("abandoned")
     run_command("up", abandoned.path, "--detach")
     run_command("exclusions", "allow", operator_path, "--abandon", get_run_id(abandoned))
+    if is_stopped:
+        run_command("down", cluster.path)
     assert "has gone back" in read_refusal("backup", abandoned.path, "--output", tmp_path / "backup")

@@ -8,6 +8,7 @@ from bodega.gateway.leaders import LeaderTable
 from bodega.gateway.notices import Notices
 from bodega.gateway.routes import RouteReporter
 from bodega.gateway.settings import GatewaySettings
+from bodega.protocol.access.access_messages import ApplyRevocationIds
 from bodega.protocol.access.enrollment_messages import (
     CertifyMember,
     DescribeRun,
@@ -55,6 +56,7 @@ class GatewayService:
         self._notices = Notices(context.router, self._leaders, context.config.manifest.shard_count)
         local_types: list[type] = [
             *self.get_handlers(),
+            ApplyRevocationIds,
             AvoidNode,
             GetTopology,
             OfferTopology,

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from pathlib import Path
 
 import msgspec
@@ -99,6 +99,13 @@ class ControlFollower:
         self._state = replace(self._state, pinned_version=max(self._state.pinned_version, version))
         self._changed.notify_waiters()
         await self._changed.wait_until(lambda: self._saved_state.pinned_version >= version)
+
+    async def save_revocations(self, revocation_ids: Collection[int]) -> None:
+        """Return once the file has `revocation_ids`, which the ledger may lack."""
+        all_ids = {*self._state.revoked_members, *revocation_ids}
+        self._state = replace(self._state, revoked_members=sorted(all_ids))
+        self._changed.notify_waiters()
+        await self._changed.wait_until(lambda: all_ids.issubset(self._saved_state.revoked_members))
 
     def _adopt_state(self, state: ControlState | None) -> None:
         """A restored ledger lacks the later revocations, so the file keeps all that this process has seen."""

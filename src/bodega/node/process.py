@@ -74,8 +74,7 @@ async def serve_until_terminated(
         """Take over a renewed certificate and further revocations. Other changes need a restart."""
         try:
             new_config = read_process_config(node_directory, process_name)
-            server.rpc_server.revoke_members(new_config.revoked_members)
-            server.context.pending_revocations.update(new_config.revoked_members)
+            server.add_revocations(new_config.revoked_members)
             use_identity(read_identity(node_directory, process_name, new_config))
         except BodegaError as error:
             logger.error("cannot reload the configuration in %s: %s", node_directory, error)

@@ -5,6 +5,7 @@ import os
 import pkgutil
 import sys
 import time
+from collections.abc import Collection
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, cast
 
@@ -21,6 +22,7 @@ from bodega.node.run_identity import check_stored_run
 from bodega.node.self_check import SelfCheck
 from bodega.node.start_refusals import ReportedRefusals, clear_refusal
 from bodega.node.status_poll import AUDIT_REFUSAL_MESSAGE
+from bodega.protocol.access.access_messages import ApplyRevocationIds
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import ConflictError, InputError, RequestRefusedError
 from bodega.protocol.health_messages import AvoidNode, Defect, FindLeaders, GetSyncSeconds, HealthReport
@@ -123,6 +125,7 @@ class ServerProcess:
             GetNodeSettings: self._read_settings,
             PinClusterVersion: self._pin_cluster_version,
             SetDrained: self._set_drained,
+            ApplyRevocationIds: self._apply_revocation_ids,
         }
         if audit_directory:
             handlers = {key: _restrict_to_audit(value, audit_directory) for key, value in handlers.items()}
@@ -194,6 +197,15 @@ class ServerProcess:
             if self.registry
             else {},
         )
+
+    def add_revocations(self, revocation_ids: Collection[int]) -> None:
+        """Apply revocations that did not come from the ledger. A registry commits them when it leads it."""
+        self.rpc_server.revoke_members(revocation_ids)
+        self.context.pending_revocations.update(revocation_ids)
+
+    async def _apply_revocation_ids(self, peer: Peer, request: ApplyRevocationIds) -> None:
+        self.add_revocations(request.revocation_ids)
+        await self._control_follower.save_revocations(request.revocation_ids)
 
     async def _publish_reports(self) -> None:
         health, report = self.context.router.health, HealthReport()

@@ -1,9 +1,12 @@
 """Revocation. The operator's directory records it first, so that no outage can lose it."""
 
+import asyncio
 import contextlib
+import itertools
 import logging
 import shlex
 import time
+from collections.abc import Collection
 from pathlib import Path
 
 import msgspec
@@ -11,7 +14,6 @@ import msgspec
 from bodega.cluster.access.roster import Roster
 from bodega.cluster.access.roster_exchange import (
     LEDGER_TIMEOUT_SECONDS,
-    LEDGER_UNAVAILABLE_ERRORS,
     exchange_roster,
     get_tolerated_errors,
     pull_roster,
@@ -21,15 +23,21 @@ from bodega.cluster.planning.initial_commands import plan_initial_commands
 from bodega.node.control import load_control_state
 from bodega.node.layout import get_config_path, get_control_path
 from bodega.node.supervisor import update_node_config
-from bodega.protocol.access.access_messages import GetLedgerTime
+from bodega.protocol.access.access_messages import (
+    MAX_REVOCATION_IDS_PER_MESSAGE,
+    ApplyRevocationIds,
+    GetLedgerTime,
+)
 from bodega.protocol.config import Credentials, NodeConfig
 from bodega.protocol.errors import (
     InputError,
     OutcomeUnknownError,
+    RetryableError,
 )
 from bodega.protocol.identity import Role
 from bodega.runtime.config_file import read_config_file, write_config_file
 from bodega.transport.key_bindings import read_member_number
+from bodega.transport.router import Router
 
 logger = logging.getLogger(__name__)
 
@@ -52,16 +60,18 @@ def record_credentials_revocation(cluster: ClusterDirectory, credentials: Creden
 async def commit_revocation(cluster: ClusterDirectory, name: str | None) -> None:
     """Give the ledger the revocations of members.toml, and revoke every key that `name` has had.
 
-    In an outage, the processes on this host get them at once, and the ledger is awaited for a limited time.
+    In an outage, every process that responds gets them at once, and the ledger is awaited for a limited time.
     """
+    outage_errors: tuple[type[Exception], ...] = (RetryableError, *get_tolerated_errors(cluster))
     try:
         await _send_revocation(cluster, name, LEDGER_TIMEOUT_SECONDS)
-    except get_tolerated_errors(cluster):
+    except outage_errors:
         revoke_without_ledger(cluster, name)
+        process_names = await _send_revocations_to_processes(cluster)
         try:
             await _send_revocation(cluster, name, OUTAGE_TIMEOUT_SECONDS)
-        except LEDGER_UNAVAILABLE_ERRORS as error:
-            raise create_undelivered_error(cluster, f"does not answer ({error})") from error
+        except outage_errors as error:
+            raise create_undelivered_error(cluster, f"does not answer ({error})", process_names) from error
 
 
 def revoke_without_ledger(cluster: ClusterDirectory, name: str | None) -> bool:
@@ -69,7 +79,8 @@ def revoke_without_ledger(cluster: ClusterDirectory, name: str | None) -> bool:
 
     A failed disk may have caused the outage, so such a node is skipped. Return False if one was.
     """
-    if name is not None and cluster.read_roster().find_member(name):
+    # An operator's file lists no members without the ledger, so it cannot check `name`.
+    if name is not None and (cluster.read_roster().find_member(name) or not cluster.is_directory):
         cluster.update_roster(lambda roster: roster.revoke_past_keys(Role.MEMBER, name, time.time()))
     is_complete = True
     for directory in cluster.list_node_directories():
@@ -83,12 +94,40 @@ def revoke_without_ledger(cluster: ClusterDirectory, name: str | None) -> bool:
     return is_complete
 
 
-def create_undelivered_error(cluster: ClusterDirectory, ledger_problem: str) -> OutcomeUnknownError:
+async def _send_revocations_to_processes(cluster: ClusterDirectory) -> list[str]:
+    """Return the names of the processes that have saved all revocations of the roster."""
+    revocation_ids = cluster.read_roster().list_revocation_ids()
+    requests = [
+        ApplyRevocationIds(revocation_ids[start : start + MAX_REVOCATION_IDS_PER_MESSAGE])
+        for start in range(0, len(revocation_ids), MAX_REVOCATION_IDS_PER_MESSAGE)
+    ]
+
+    async def send_requests(router: Router, process_name: str) -> bool:
+        """They are concurrent, so that a process whose disk hangs still applies every one."""
+        calls = (router.call_process(process_name, request) for request in requests)
+        return not any(await asyncio.gather(*calls, return_exceptions=True))
+
+    async with cluster.connect_as_operator() as router:
+        names = sorted(router.topology.processes) if requests else []
+        results = await asyncio.gather(*(send_requests(router, name) for name in names))
+    return list(itertools.compress(names, results))
+
+
+def create_undelivered_error(
+    cluster: ClusterDirectory, ledger_problem: str, process_names: Collection[str] = ()
+) -> OutcomeUnknownError:
+    """`process_names` have confirmed the revocation."""
+    message = f"the revocation is not complete, because the ledger {ledger_problem}. "
+    if process_names:
+        missing_names = sorted(set(cluster.read_topology().processes).difference(process_names))
+        message += f"{len(process_names)} processes have saved it"
+        message += f", but not {', '.join(missing_names)}. " if missing_names else ". "
+    if not cluster.is_directory:
+        return OutcomeUnknownError(f"{message}When the cluster serves again, repeat this command")
     return OutcomeUnknownError(
-        f"the revocation is not complete, because the ledger {ledger_problem}. Only {cluster.path} and the "
-        "nodes in it have recorded it, and only for a member that members.toml lists. When the cluster "
-        f"serves again, repeat this command, or for such a member run `bodega member revoke "
-        f"{shlex.quote(str(cluster.path))} --resend`"
+        f"{message}{cluster.path} and the nodes in it have recorded it, but only for a member that "
+        "members.toml lists. When the cluster serves again, repeat this command, or for such a member run "
+        f"`bodega member revoke {shlex.quote(str(cluster.path))} --resend`"
     )
 
 

@@ -1,6 +1,6 @@
 """Adds a restore point of a running cluster to a backup."""
 
-import contextlib
+import functools
 import logging
 from collections.abc import Awaitable, Callable
 
@@ -10,16 +10,16 @@ from bodega.cluster.backup.download import DEFAULT_SCAN_RATE, HistoryDownload, d
 from bodega.cluster.backup.repository import BackupRepository
 from bodega.cluster.backup.restore_point import BackupObject, RestorePoint
 from bodega.cluster.backup.storage import is_volume_full
+from bodega.cluster.backup.writers import check_not_abandoned, check_writer, fetch_writer_seal
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.exclusions.snapshot import count_tags, fetch_exclusions, merge_exclusions
 from bodega.cluster.files.cluster_file import ClusterConfig
-from bodega.cluster.handover.seal import fetch_seal, get_seal
+from bodega.cluster.handover.seal import Seal, fetch_seal
 from bodega.cluster.health.history_check import check_ledger_history
 from bodega.cluster.health.status import poll_cluster
 from bodega.cluster.node_settings import NodeSettings, fetch_node_settings, merge_node_settings
 from bodega.cluster.planning.run_parameters import compare_cluster_file
 from bodega.cluster.run_records import RecordFile, add_record, read_records
-from bodega.ledger.live_state import LiveState
 from bodega.protocol.errors import CorruptionError, InputError
 from bodega.protocol.records.exclusions import MemberExclusions
 from bodega.protocol.run.backup_messages import BackupRecord, ChangeBackupRecord
@@ -44,10 +44,13 @@ async def create_backup(
         if problem := await compare_cluster_file(cluster, router, poll):
             raise InputError(f"{problem.description} {problem.action}")
         settings = await fetch_node_settings(cluster, router, poll.statuses)
+        fetch_other_seal = functools.partial(
+            fetch_writer_seal, operator_tls=cluster.read_config().operator_tls
+        )
         return await reclaim_space_on_failure(
             repository,
             lambda: add_restore_point(
-                cluster, router, repository, keep_count, reads_history, scan_rate, settings
+                cluster, router, repository, keep_count, reads_history, scan_rate, settings, fetch_other_seal
             ),
             keep_count,
         )
@@ -90,10 +93,12 @@ async def add_restore_point(
     reads_history: bool = True,
     scan_rate: float = DEFAULT_SCAN_RATE,
     node_settings: dict[str, NodeSettings] | None = None,
+    fetch_other_seal: Callable[[RestorePoint], Awaitable[Seal]] | None = None,
 ) -> RestorePoint:
     """Afterwards keep only the newest `keep_count` restore points, or all.
 
     Without `reads_history`, the earlier updates and tags are checked only by their files' sizes.
+    `fetch_other_seal` is called if another run wrote the newest restore point.
     """
     config = cluster.read_config()
     run_id = config.plan.manifest.run_id
@@ -104,8 +109,9 @@ async def add_restore_point(
     if previous is not None:
         newest_id = previous.manifest.run_id
         is_replaced = newest_id in seal.successor_ids or run_id in restored_runs.get(newest_id, ())
-        _check_writer(repository, previous, config, predecessor_ids, is_replaced)
-        await run_blocking(_check_not_abandoned, repository, previous, run_id, seal.abandoned_ids)
+        check_writer(repository, previous, config, predecessor_ids, is_replaced)
+        writer_seal = await fetch_other_seal(previous) if fetch_other_seal and newest_id != run_id else Seal()
+        await run_blocking(check_not_abandoned, repository, previous, run_id, seal.abandoned_ids, writer_seal)
         predecessor_ids |= previous.superseded_run_ids
     cut, unix_time = await fetch_cut(router), int(router.runtime.get_unix_time())
     # The model comes first, because the stores soon delete a superseded version that nobody reads.
@@ -150,56 +156,6 @@ async def add_restore_point(
     await router.call_leader(ChangeBackupRecord(BackupRecord(unix_time)), STALL_TIMEOUT_SECONDS)
     await run_blocking(repository.prune_points, keep_count)
     return point
-
-
-def _check_writer(
-    repository: BackupRepository,
-    point: RestorePoint,
-    config: ClusterConfig,
-    predecessor_ids: set[str],
-    is_replaced: bool,
-) -> None:
-    """Raise InputError unless the newest restore `point` is of this run, or of one that it has replaced."""
-    run_id, newest_id = config.plan.manifest.run_id, point.manifest.run_id
-    if not point.has_lineage(config.plan.manifest, config.authority.certificate):
-        raise InputError(
-            f"{repository.get_point_location(point.number)} is from the unrelated run {newest_id}; "
-            "give each run its own backup directory"
-        )
-    if is_replaced or run_id in point.superseded_run_ids:
-        raise InputError(
-            f"run {newest_id} has replaced run {run_id} in {repository.location}; "
-            "stop the replaced cluster, or give it another backup directory"
-        )
-    if newest_id not in {run_id, *predecessor_ids}:
-        raise InputError(
-            f"the newest restore point in {repository.location} is of run {newest_id}, and no record shows "
-            f"that run {run_id} has replaced it. If it was restored from a copy of this backup, back it up "
-            "once from its directory. Otherwise, as after `restore --trial`, use another backup directory"
-        )
-
-
-def _check_not_abandoned(
-    repository: BackupRepository, point: RestorePoint, run_id: str, released_ids: frozenset[str]
-) -> None:
-    """Raise InputError if a run that is not in `released_ids` was resumed in place of run `run_id`.
-
-    Run `run_id` may not have been sealed then, and its backups would prune those of the run in use.
-    `point` is the newest restore point.
-    """
-    newest_id, resumptions = point.manifest.run_id, repository.read_resumptions(committed_only=True)
-    resumed_ids = {resumed_id for resumed_id, abandoned_id in resumptions if abandoned_id == run_id}
-    if newest_id != run_id:
-        if (newest_id, run_id) in repository.read_resumptions():
-            resumed_ids.add(newest_id)
-        with contextlib.suppress(InputError, CorruptionError):  # That damage may have caused the restore.
-            if run_id in get_seal(repository.read_value(point.ledger_state, LiveState)).abandoned_ids:
-                resumed_ids.add(newest_id)
-    if resumed_ids := resumed_ids - released_ids:
-        raise InputError(
-            f"`bodega exclusions allow` has gone back from run {run_id} to run {min(resumed_ids)}, which "
-            f"uses {repository.location}; stop this cluster, or give it another backup directory"
-        )
 
 
 def _write_exclusions(

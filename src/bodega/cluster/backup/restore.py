@@ -9,7 +9,6 @@ import os
 import pkgutil
 import secrets
 import time
-from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -19,6 +18,7 @@ from bodega.cluster import initialize
 from bodega.cluster.access.key_usage import inherit_usage, require_usage_import
 from bodega.cluster.access.roster import Roster
 from bodega.cluster.access.tag_keys import TagKeyFile, TagManifestFile
+from bodega.cluster.backup import writers
 from bodega.cluster.backup.authority import AuthorityFile, read_authority_file
 from bodega.cluster.backup.missing_machines import find_missing_machines
 from bodega.cluster.backup.node_data import NodeDataWriter
@@ -59,9 +59,7 @@ from bodega.protocol.topology import ProcessRole
 from bodega.runtime.config_file import read_config_file
 from bodega.tagging.keys import check_tag_key
 from bodega.tagging.quota import IMPORT_MARKER_FILE_NAME
-from bodega.transport.certificates import CertificateAuthority, issue_identity
-from bodega.transport.router import Router
-from bodega.transport.tls import create_runtime
+from bodega.transport.certificates import issue_identity
 
 logger = logging.getLogger(__name__)
 
@@ -128,7 +126,9 @@ def restore_cluster(
     backup = read_backup_content(repository, point, newest, state)
     run_id = config.plan.manifest.run_id
     was_stopped = previous_run is not None and previous_run.is_stopped_or_lost()
-    connect_to_writer = functools.partial(_connect_to_run, newest, authority_file.authority)
+    connect_to_writer = functools.partial(
+        writers.connect_to_writer, newest, issue_identity(authority_file.authority, OPERATOR)
+    )
 
     runs: list[RunState]
     inheritance: Inheritance
@@ -267,17 +267,6 @@ def _add_previous_run(previous: OldRun, writer: OldRun) -> list[OldRun]:
     predecessor_ids = previous.cached_state.predecessor_ids | writer.cached_state.predecessor_ids
     state = previous.cached_state._replace(predecessor_ids=predecessor_ids)
     return [OldRun(state, previous.connect or writer.connect)]
-
-
-@contextlib.asynccontextmanager
-async def _connect_to_run(point: RestorePoint, authority: CertificateAuthority) -> AsyncIterator[Router]:
-    authority = msgspec.structs.replace(authority, node_name_suffix=point.node_name_suffix)
-    identity = msgspec.structs.replace(issue_identity(authority, OPERATOR), run_id=point.manifest.run_id)
-    router = Router(create_runtime(identity, Role.OPERATOR), point.topology)
-    try:
-        yield router
-    finally:
-        await router.close()
 
 
 async def _fetch_node_settings(connect: Connector) -> dict[str, NodeSettings]:

@@ -7,7 +7,7 @@ import msgspec
 from bodega.protocol.access.enrollment_messages import PublicKey
 from bodega.protocol.identity import KeyBinding, Peer, Role, SealedCertificate
 from bodega.protocol.ledger_messages import CertificateChain, LedgerRequest, OrderedChange
-from bodega.protocol.request import EVERYONE, MEMBERS, OPERATORS, Count
+from bodega.protocol.request import EVERYONE, MEMBERS, OPERATORS, Count, Request
 from bodega.protocol.run.manifest import TensorSpec
 from bodega.protocol.run.run_settings import RunSettings
 
@@ -144,6 +144,13 @@ class RevokeMemberKeys(LedgerRequest[None]):
 
 
 class MergeRevocationIds(LedgerRequest[None]):
+    roles = OPERATORS
+    revocation_ids: RevocationIds
+
+
+class ApplyRevocationIds(Request[None]):
+    """Sent to each process in an outage of the ledger. It answers when it has applied and saved them."""
+
     roles = OPERATORS
     revocation_ids: RevocationIds
 
