@@ -87,6 +87,25 @@ async def test_loading_client_takes_over_more_records_than_the_shard_retains_for
         assert client.get_statistics().taken_over_record_count == len(SHARED_TEXTS)
 
 
+@simulate(shard_count=8, settings={"shard": {"max_retained_freed_tags": 1}})
+async def test_busy_client_meets_the_deadline_after_more_expiries_than_the_shards_retain_for_long(harness):
+    holders = [harness.create_client(SHARED_TEXTS), harness.create_client(create_texts(300, "other"))]
+    for holder in holders:
+        await harness.train_task(await anext(holder.iter_tasks(300)))
+    async with harness.create_client(create_texts(5000, "own") + SHARED_TEXTS) as survivor:
+        await anext(survivor.iter_tasks(10))
+        await harness.wait_until(lambda: survivor.get_statistics().shared_record_count == 300, 30)
+        harness.cluster.network.filter_frame = lambda source, destination, frame: (
+            b"ListFreedTags" not in frame
+        )
+        await asyncio.sleep(10)  # The gateway's pending poll ends.
+        for holder in holders:
+            await holder.close()
+            await asyncio.sleep(0.5)
+        harness.reconnect_all()
+        await harness.wait_until(lambda: survivor.get_statistics().taken_over_record_count == 300, 29)
+
+
 @pytest.mark.parametrize("max_resident_count", [10_000, 100])
 @simulate(shard_count=2)
 async def test_loading_client_takes_over_records_of_all_shards(

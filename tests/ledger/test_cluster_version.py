@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import json
 import sqlite3
+from pathlib import Path
 from unittest import mock
 
 import msgspec
@@ -24,6 +26,8 @@ from tests.ledger.test_ledger import CONFIG, OTHER, LocalLedger, build_update, o
 
 PROCESSES = list(CONFIG.topology.processes.values())
 FINALIZATION = messages.RaiseClusterVersion(6, PROCESSES)
+# Release 0.6.0 has encoded one command of each of its types, with a value in every field.
+RELEASED_ENTRIES = json.loads(Path(__file__).with_name("entries_of_release_0_6_0.json").read_text())
 
 VERSION_5_CONFIG = replace(CONFIG, manifest=replace(CONFIG.manifest, initial_cluster_version=5))
 VERSION_4_CONFIG = replace(CONFIG, manifest=replace(CONFIG.manifest, initial_cluster_version=4))
@@ -76,6 +80,14 @@ def test_entry_has_the_earliest_format_that_can_represent_it():
     assert commands.encode_command(commands.RevokeCommand(7)) == b"\x05" + msgspec.msgpack.encode([5, 7])
     assert commands.encode_command(FutureCommand(7))[0] == 6
     assert commands.encode_command(commands.ClusterVersionCommand(6))[0] == 6
+
+
+@pytest.mark.parametrize("name", RELEASED_ENTRIES)
+def test_entry_without_later_fields_has_the_payload_of_release_0_6_0(name):
+    entry = bytes.fromhex(RELEASED_ENTRIES[name])
+    command = commands.decode_command(entry)
+    assert type(command).__name__ == name
+    assert commands.encode_command(command) == b"\x05" + entry[1:]
 
 
 def test_control_digest_at_version_5_is_that_of_release_0_6_0():

@@ -10,7 +10,7 @@ from bodega.protocol.errors import CorruptionError, FormatVersionError
 from bodega.protocol.identity import get_registrant_value
 from bodega.protocol.limits import MAX_FREED_FINGERPRINTS
 from bodega.protocol.records.tags import compute_fingerprints, decode_tags
-from bodega.protocol.shard_messages import ClaimTags, ListFreedTags
+from bodega.protocol.shard_messages import ClaimTags, ListFreedTags, ReadOverflowFilter
 from bodega.protocol.versions import CLUSTER_VERSION_5, CLUSTER_VERSION_6
 from bodega.runtime.checked_file import write_checked_file
 from bodega.shard import expiry_log, freed_set
@@ -268,3 +268,13 @@ def test_freed_set_drops_its_oldest_tags(monkeypatch):
     assert tag_set.match_tags(tags).tolist() == [False] * 4 + [True] * 8
     tag_set.remove_old_tags(4)
     assert tag_set.match_tags(tags).tolist() == [False] * 8 + [True] * 4
+
+
+def test_member_of_the_previous_release_gets_an_empty_overflow_filter(tmp_path):
+    """It then looks up all of its tags."""
+
+    async def read_filter(harness):
+        await free_shared_tags(harness, range(10))
+        assert (await harness.send_request(ReadOverflowFilter(0, 0), OTHER_MEMBER)).data == b""
+
+    run_scenario(tmp_path, read_filter)

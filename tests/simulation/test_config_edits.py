@@ -27,7 +27,7 @@ from bodega.protocol.ledger_messages import (
 from bodega.protocol.model.anchors import StoredSlice
 from bodega.protocol.records.exclusions import ExclusionPolicy
 from bodega.protocol.run.manifest import Aggregation, Encoding, RunManifest, TagManifest, TensorSpec
-from bodega.protocol.run.run_parameters import CompareClusterFile, compute_run_parameters
+from bodega.protocol.run.run_parameters import CompareClusterFile, GetRunParameters, compute_run_parameters
 from bodega.protocol.tensors import encode_header
 from bodega.protocol.topology import LEDGER_GROUP
 from bodega.protocol.versions import LATEST_CLUSTER_VERSION
@@ -241,6 +241,31 @@ async def send_cluster_file(cluster, server, config):
     """Act as `bodega status`, with a cluster.toml that has the values of `config`."""
     await asyncio.sleep(1)  # The server's start takes simulated time.
     return await cluster.router.call_process(server.name, CompareClusterFile(compute_run_parameters(config)))
+
+
+@pytest.mark.usefixtures("without_logged_settings")
+def test_only_a_matching_cluster_file_confirms_a_host_and_that_survives_its_restart(monkeypatch):
+    async def confirm_one_host(cluster):
+        confirmed, edited, stopped = get_replicas(cluster, LEDGER_GROUP)
+        remove_local_evidence(servers := list(cluster.servers.values()))
+        assert await restart_servers(cluster, [confirmed]) == {}
+        differences = await send_cluster_file(cluster, confirmed, edit_lease(8.0)(confirmed.config))
+        assert differences == "manifest.lease_seconds=4.0, but cluster.toml has 8.0"
+        assert not (await cluster.router.call_process(confirmed.name, GetRunParameters())).is_verified
+        assert await send_cluster_file(cluster, confirmed, confirmed.config) == ""
+        assert await restart_servers(cluster, [confirmed, stopped]) == {}
+        assert (await cluster.router.call_process(confirmed.name, GetRunParameters())).is_verified
+
+        [message] = (await restart_servers(cluster, [edited], edit_lease(4.1))).values()
+        assert "manifest.lease_seconds=4.1, but " in message
+        assert "has 4.0 (the edit may be on the node of " in message
+        assert await restart_servers(cluster, servers, wait_seconds=5) == {}
+        assert all(map(has_record, servers))
+
+    monkeypatch.setattr(
+        "bodega.migrations.node.stored_evidence.check_stored_state", mock.AsyncMock(return_value=False)
+    )
+    check_scenario(confirm_one_host)
 
 
 def test_a_majority_of_empty_disks_waits_for_the_peer_with_the_record():

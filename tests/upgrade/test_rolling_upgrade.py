@@ -147,6 +147,8 @@ def test_counts_are_exact_after_kills_during_the_upgrade_and_its_finalization(mi
     restart_killed_node(mixed, "server-2", CURRENT_PYTHON)
     for command in (["pause"], ["resume"], ["settings", "--lease-seconds", 40]):
         run_command(command[0], mixed.path, *command[1:])
+    for name in ("pause", "resume"):
+        subprocess.run(build_command(PREVIOUS_PYTHON, name, mixed.path), check=True)
     for node in ("server-1", "key-1", "key-2", "aggregator"):
         mixed.replace_release(node, CURRENT_PYTHON)
 
