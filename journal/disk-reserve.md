@@ -16,3 +16,34 @@ of each slice. A reserve above that quotient therefore excludes the case. `tests
 
 **Cost.** Nodes count as sharing a disk only if their addresses have one host. Containers with addresses of their own on one volume reserve too little, and need `store.min_free_bytes`.
 Exchanging the boot id and the device number would detect that, but a store would have to guess for every peer that is down when it starts.
+
+## Undersized disks
+
+**Problem.** 8 billion F32 parameters needed 96 servers with 23.9 GB free, and logged no version even there. On 51 servers, each needed 37 GB: 17.2 for the bound above, 4.4 for two updates of the unsampled size, 12.7 for four versions, and the rest for updates.
+
+**The limit.** The old and the new checkpoint must coexist, in three copies: 30.1 bytes per parameter, or 14.2 GB on each of 51 servers. After the loss of a zone, 34 servers would hold 21.3 GB each, and have 1.5 GB for all updates and retained versions.
+So no reserve lets these disks continue without a zone. Demanding one only turns a possible stall into a certain one.
+
+| Change | GB per server of 51 |
+|---|---|
+| A disk that cannot keep the reserve for an outage keeps its share of one copy per zone. | -10.3 |
+| If most disks are such, two checkpoints are retained instead of four, and the first version is not one of them. | -3.8 |
+| The margin for a replica has the size of the update at hand, which sampling makes 32 times smaller. | -4.3 |
+| The log grows until it has half of the room for updates, instead of needing a second reserve. | -17.2 for logged versions |
+
+That leaves 16.1 GB for versions and 6.8 GB for updates, of which the log gets about three versions of 4,000 members (calculated).
+
+| Option | Verdict |
+|---|---|
+| A fixed reserve of the mean share | Rejected. A store with many slices of the newest version has less than that, and updates fill the others up to theirs, so the sum falls short. |
+| **A quota for versions, of which the unused part is reserved** | Chosen. A store with few slices reserves what the others lack, without any message. |
+| Placement by reported free space | Not built. A full store refuses, and the upload moves on. The quota makes that safe. |
+| One continuous rule, in which updates may take a version's bytes from the outage's reserve | Rejected. Clusters that survive an outage today would stall in one. The price of two regimes is that a disk just above the threshold has less room for updates than one just below. |
+| Staggered checkpoints | Not built. They would save 6 GB more, but [no version would be stored whole](model-checkpoints.md#choices). |
+
+**What failed.** `tests/simulation/test_undersized_disks.py` has nine disks of 125 bytes per parameter in all, against the 145 of the 51 servers. Its small slices go to fixed peers, so some disks fill up completely.
+
+- At first any store's refusal ended the log, and 21 of 28 versions were checkpoints. Now that takes most stores, or 5 s without an accepted update.
+- Then 14 of 24 were: superseded blobs, which are deleted only as updates need their space, had counted as used.
+- Then 7 of 20 were: reports and refusals from during a checkpoint demanded the next one. Now 3 of 19 are.
+- The stores of a host estimate its usage from their own. One that held more than the others reserved too little, and a test with five stores on one disk stalled. No reserve is now below the share.

@@ -322,9 +322,19 @@ async def test_forgetting_a_checkpoint_after_the_log_deletes_the_log_only_on_req
         assert list_stored_updates(harness) == []
 
 
-@pytest.mark.parametrize("limit_name", ["retention_bytes", "update_bytes"])
 @simulate_two_aggregators
-async def test_a_store_that_lacks_space_ends_the_log(harness, monkeypatch, limit_name):
+async def test_a_store_that_is_low_on_space_keeps_only_the_open_segment(harness, monkeypatch):
+    async with harness.create_client(create_texts(20)) as client:
+        tasks = client.iter_tasks(1)
+        assert list_segments(await train_tasks(harness, tasks, 5)) == [(0, (1, 2, 3)), (4, (5,))]
+        monkeypatch.setattr(SpaceLimits, "retention_bytes", 2**60)
+        await asyncio.sleep(3)
+        assert list_segments(await train_tasks(harness, tasks, 1)) == [(4, (5, 6))]
+        assert list_segments(await train_tasks(harness, tasks, 2)) == []
+
+
+@simulate_two_aggregators
+async def test_a_store_that_lacks_space_ends_the_log(harness, monkeypatch):
     """`update_bytes` refuses uploads for as long as the store has an update of the log."""
     async with harness.create_client(create_texts(20)) as client:
         await train_tasks(harness, tasks := client.iter_tasks(1), 2)
@@ -332,11 +342,11 @@ async def test_a_store_that_lacks_space_ends_the_log(harness, monkeypatch, limit
         monkeypatch.setattr(SpaceLimits, "retention_bytes", 0)
         monkeypatch.setattr(SpaceLimits, "third_copy_bytes", 0)
         limit = property(lambda _: 2**60 * bool(store._collector.model and store._collector.model.log))
-        monkeypatch.setattr(SpaceLimits, limit_name, limit)
+        monkeypatch.setattr(SpaceLimits, "update_bytes", limit)
         await asyncio.sleep(3)
         newest = await train_tasks(harness, tasks, 1)
         assert newest.last_update_number == 3
-        assert newest.log_start_number >= (2 if limit_name == "update_bytes" else 3)
+        assert newest.log_start_number >= 2
 
 
 @simulate(aggregation=Aggregation.MEAN, node_count=1, settings={"store": {"member_quota_bytes": 600_000}})

@@ -91,7 +91,7 @@ def test_a_run_starts_only_once_its_versions_fit_on_the_stores(monkeypatch, capl
     weight_byte_count = sum(values.nbytes for values in INITIAL.values())
 
     async def scenario(cluster, aggregators):
-        monkeypatch.setattr(Admission, "spare_byte_count", 4 * weight_byte_count)
+        monkeypatch.setattr(Admission, "spare_byte_count", 3 * weight_byte_count)
         cluster.clear_faults()
         assert await cluster.router.call_leader(GetModelVersion(wait_seconds=20.0)) is None
         assert 0 < aggregators[0].server.service.get_metrics()["missing_disk_bytes"] < weight_byte_count
@@ -100,7 +100,7 @@ def test_a_run_starts_only_once_its_versions_fit_on_the_stores(monkeypatch, capl
         await cluster.wait_until(
             lambda: aggregators[0].server.service.get_metrics()["missing_disk_bytes"] > 10**9, 5
         )
-        monkeypatch.setattr(Admission, "spare_byte_count", 5 * weight_byte_count)
+        monkeypatch.setattr(Admission, "spare_byte_count", 4 * weight_byte_count)
         await check_initial_version(cluster)
         assert aggregators[0].server.service.get_metrics()["missing_disk_bytes"] == 0
 

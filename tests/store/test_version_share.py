@@ -7,7 +7,7 @@ import random
 import pytest
 
 from bodega.protocol.topology import LEDGER_GROUP, ProcessInfo, ProcessRole, Topology
-from bodega.store.version_share import compute_version_share
+from bodega.store.version_share import compute_healthy_share, compute_version_share
 
 SLICE_COUNT = 60
 
@@ -69,3 +69,10 @@ def test_any_placement_fits_after_the_loss_of_a_zone_or_a_minority(zone_sizes):
         assert place_version(topology, stores, capacity, generator)
         outcomes.append(place_version(topology, stores, capacity / 3, generator))
     assert not all(outcomes)  # The placements are uneven enough to exceed a smaller reserve.
+
+
+@pytest.mark.parametrize(
+    ("zone_sizes", "expected_share"), [([3], 1), ([9], 3 / 7), ([3, 3, 3], 1 / 3), ([17, 17, 17], 1 / 17)]
+)
+def test_the_share_without_an_outage_is_one_copy_per_zone(zone_sizes, expected_share):
+    assert compute_healthy_share(create_topology(zone_sizes), "n0") == pytest.approx(expected_share)

@@ -375,7 +375,7 @@ class Aggregator:
             slices,
             base,
             fold.is_logged,
-            state.min_log_start_number,
+            fold.last_update_number if state.is_space_low else state.min_log_start_number,
         )
         request.mark = state.mark
         self._newest_version = await call_ledger(self._router, request, RECEIPT_TIMEOUT_SECONDS)

@@ -4,8 +4,10 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Callable
+from typing import NamedTuple
 
 from bodega.protocol.errors import BodegaError, RetryableError
+from bodega.protocol.limits import MIN_UNDERSIZED_RETAINED_COUNT
 from bodega.protocol.model.aggregator_messages import FoldedSlice, FoldSlice, ListInitialSlices
 from bodega.protocol.model.blob_sizes import estimate_retained_bytes
 from bodega.protocol.process_messages import GetProcessStatus
@@ -19,6 +21,12 @@ _STATUS_TIMEOUT_SECONDS = 1.0
 _CONCURRENT_SLICE_COUNT = 2  # Per aggregator.
 
 
+class _StoreSpace(NamedTuple):
+    byte_count: float  # For the versions that stay.
+    spare_byte_count: float
+    is_undersized: bool
+
+
 class DiskSpaceCheck:
     """A run that cannot keep its versions would stall after a few of them, so it does not start."""
 
@@ -26,42 +34,57 @@ class DiskSpaceCheck:
         self.missing_byte_count = 0
         self._log_level = logging.NOTSET  # Of the last report.
         self._router = context.router
-        self._copy_byte_counts = estimate_retained_bytes(context.config.model_schema, context.config.manifest)
+        self._retained_bytes = estimate_retained_bytes(context.config.model_schema, context.config.manifest)
 
     async def check_stores(self) -> bool:
         """Return whether the run may start. A store that does not answer counts as an average one."""
         topology = self._router.topology
-        replies = await asyncio.gather(*map(self._fetch_spare_bytes, topology.active_stores))
-        if not (byte_counts := [count for count in replies if count is not None]):
+        replies = await asyncio.gather(*map(self._fetch_space, topology.active_stores))
+        if not (spaces := [space for space in replies if space is not None]):
             return False
-        scale = len(replies) / len(byte_counts)
-        spare_byte_count = scale * sum(max(0, count) for count in byte_counts)
-        min_bytes, max_bytes = (topology.blob_quorum_size * count for count in self._copy_byte_counts)
-        if spare_byte_count < min_bytes:  # A store must first get its own reserve.
-            spare_byte_count = scale * sum(byte_counts)
-        self.missing_byte_count = max(0, round(min_bytes - spare_byte_count))
+        scale = len(replies) / len(spaces)
+        byte_count = scale * sum(max(0, space.byte_count) for space in spaces)
+        max_bytes = topology.blob_quorum_size * self._retained_bytes.count_bytes(
+            MIN_UNDERSIZED_RETAINED_COUNT
+        )
+        min_bytes = max_bytes - topology.blob_quorum_size * self._retained_bytes.state
+        if byte_count < min_bytes:  # A store must first get its own reserve.
+            byte_count = scale * sum(space.byte_count for space in spaces)
+        self.missing_byte_count = max(0, round(min_bytes - byte_count))
+        if not any(space.spare_byte_count >= 0 for space in spaces):  # No store would accept an update.
+            missing_byte_count = -scale * sum(space.spare_byte_count for space in spaces)
+            self.missing_byte_count = max(self.missing_byte_count, round(missing_byte_count))
+        undersized_count = sum(space.is_undersized for space in spaces)
         log_level = logging.ERROR if self.missing_byte_count else logging.WARNING
-        if spare_byte_count < max_bytes and log_level != self._log_level:
+        if (
+            self.missing_byte_count or byte_count < max_bytes or undersized_count
+        ) and log_level != self._log_level:
             self._log_level = log_level
             logger.log(
                 log_level,
-                "the %d stores have %.1f GB beyond their reserves, but %d copies of the model's versions "
-                "need %.1f GB with one member, and %.1f GB with many; add disk space or nodes",
+                "the %d stores have %.1f GB beyond their shares of the next version, and %d copies of two "
+                "versions need %.1f GB with one member, or %.1f GB with many; %d stores have no room for "
+                "four versions and a reserve for an outage (docs/capacity.md#disk); add disk space or nodes",
                 len(replies),
-                spare_byte_count / 1e9,
+                byte_count / 1e9,
                 topology.blob_quorum_size,
                 min_bytes / 1e9,
                 max_bytes / 1e9,
+                undersized_count,
             )
         return not self.missing_byte_count
 
-    async def _fetch_spare_bytes(self, store: str) -> float | None:
+    async def _fetch_space(self, store: str) -> _StoreSpace | None:
         """The stores of a host share its disk. What they hold is from an earlier attempt at version 0."""
         with contextlib.suppress(BodegaError):
             status = await self._router.call_process(store, GetProcessStatus(), _STATUS_TIMEOUT_SECONDS)
-            if (byte_count := status.metrics.get("spare_disk_bytes")) is not None:
+            if (metrics := status.metrics).get("is_synchronized") and "version_disk_bytes" in metrics:
                 store_count = self._router.topology.count_host_processes(store, ProcessRole.STORE)
-                return byte_count / store_count + status.metrics["stored_bytes"]
+                return _StoreSpace(
+                    metrics["version_disk_bytes"] / store_count + metrics["stored_bytes"],
+                    metrics["spare_disk_bytes"] / store_count + metrics["stored_bytes"],
+                    bool(metrics["is_undersized"]),
+                )
         return None
 
 

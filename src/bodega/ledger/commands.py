@@ -89,9 +89,10 @@ class DecidedAcceptCommand(AcceptCommand, tag=30):
     sample_learning_rate: float = 0.0  # The schedule's rate for the task, or 0 if it is unknown.
 
 
-class PublishCommand(msgspec.Struct, array_like=True, tag=3):
+class PublishCommand(msgspec.Struct, array_like=True, omit_defaults=True, tag=3):
     model: ModelVersion
     max_retained_bytes: int = 4 * 2**30  # The default is the limit of release 0.2.0.
+    min_retained_count: int = 4  # Another value needs cluster version 6.
 
 
 class TopologyCommand(msgspec.Struct, array_like=True, tag=4):

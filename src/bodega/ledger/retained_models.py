@@ -12,15 +12,21 @@ MAX_RETAINED_BYTES = 2**30
 
 
 def add_retained_model(
-    retained: RetainedModels, model: ModelVersion, max_byte_count: int = MAX_RETAINED_BYTES
+    retained: RetainedModels,
+    model: ModelVersion,
+    max_byte_count: int = MAX_RETAINED_BYTES,
+    min_count: int = MIN_RETAINED_COUNT,
 ) -> RetainedModels:
     """Add the newest version, and evict the one that leaves the smallest gap for its age.
 
-    So recent versions stay dense, and the gaps grow geometrically toward the first one, which stays.
+    So recent versions stay dense, and the gaps grow geometrically toward the first one, which stays. Of only
+    two, the older one is the previous version, since the operator has the first as a file.
     """
     byte_count = max(1, sum(part.byte_count for part in model.slices))
-    max_count = min(max(max_byte_count // byte_count, MIN_RETAINED_COUNT), MAX_RETAINED_COUNT)
+    max_count = min(max(max_byte_count // byte_count, min_count), MAX_RETAINED_COUNT)
     retained = (*retained, (model.version, model.last_update_number))
+    if max_count <= 2:
+        return retained[-max_count:]
     while len(retained) > max_count:
         numbers = [number for _, number in retained]
         _, index = min(

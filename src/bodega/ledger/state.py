@@ -136,7 +136,7 @@ class LedgerState:
             case CloseCommand():
                 return self._close_session(command)
             case PublishCommand():
-                return self._publish_model(command.model, command.max_retained_bytes)
+                return self._publish_model(command)
             case TopologyCommand():
                 return self._set_topology(command.topology)
             case DiscardCommand():
@@ -511,8 +511,8 @@ class LedgerState:
             share=update.weight.nominal_share if update.weight else 0.0,
         )
 
-    def _publish_model(self, model: ModelVersion, max_retained_bytes: int) -> ModelVersion | BodegaError:
-        newest = self.live.model
+    def _publish_model(self, command: PublishCommand) -> ModelVersion | BodegaError:
+        model, newest = command.model, self.live.model
         if newest is not None and model.version != newest.version + 1:
             return newest
         if newest is None:
@@ -544,7 +544,7 @@ class LedgerState:
             self.live.retained_models = add_retained_model((), newest)
         if self.live.has_left_format_1 and not model.is_logged:
             self.live.retained_models = add_retained_model(
-                self.live.retained_models, model, max_retained_bytes
+                self.live.retained_models, model, command.max_retained_bytes, command.min_retained_count
             )
         return model
 

@@ -477,6 +477,7 @@ class AggregationState(msgspec.Struct):
     is_checkpoint_due: bool = False  # The next version must be a checkpoint, and needs no new update.
     min_log_start_number: int = 0  # For the `log_start_number` of the next version.
     due_update_count: int = 1  # The next version is due with this many updates, at the latest.
+    is_space_low: bool = False  # The next version's log then has no segment but its own.
 
     @property
     def aggregated_count(self) -> int:
@@ -560,7 +561,7 @@ class GetBlobRetention(LedgerRequest[BlobRetention]):
     # From the previous answer. The mark is checked first, as by VerifyHistory.
     mark: HistoryMark = START_MARK
     challenge: bytes = b""
-    is_low_on_space: bool = False  # Then the number of retained versions does not grow, and none is logged.
+    is_low_on_space: bool = False  # Then the number of retained versions does not grow, and the log is short.
     topology_version: Count = 0  # The store's. A ledger with a lower one may be from an old disk.
     has_refused_update: bool = False  # Since its last request. A version is then due, which frees updates.
     model_version: int = -1  # The newest that the store knows.
@@ -568,6 +569,8 @@ class GetBlobRetention(LedgerRequest[BlobRetention]):
     min_checkpoint_number: Count = 0
     # The same number for the log's start, once every store has confirmed the loss.
     min_log_start_number: Count = 0
+    is_undersized: bool = False  # See store/space_limits.py.
+    is_log_full: bool = False  # The logged updates take more space than is left for new ones.
 
 
 class GetSessionOwner(LedgerRequest[int]):

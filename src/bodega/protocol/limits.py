@@ -12,6 +12,7 @@ IDLE_TIMEOUT_SECONDS = 120.0
 DOWNLOAD_TIMEOUT_SECONDS = 30.0  # A superseded model version is kept for this long after a read of it.
 
 MIN_RETAINED_COUNT = 4  # Of model versions, with the newest.
+MIN_UNDERSIZED_RETAINED_COUNT = 2  # If most stores' disks are too small for that; see store/space_limits.py.
 
 MAX_SHARD_COUNT = 4096
 MAX_CLAIM_TAGS = 16_384

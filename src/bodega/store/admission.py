@@ -80,7 +80,12 @@ class Admission:
     @property
     def spare_byte_count(self) -> int:
         """The free space beyond what the next update needs."""
-        return self._storage.free_byte_count - self._update_byte_count - self._limits.update_bytes
+        return self._storage.free_byte_count - self._limits.update_byte_count - self._limits.update_bytes
+
+    @property
+    def version_byte_count(self) -> int:
+        """The free space for versions that stay, beside an update and the least reserve."""
+        return self.spare_byte_count + self._limits.reserve_bytes - self._limits.healthy_reserve_bytes
 
     @property
     def lacks_update_space(self) -> bool:
@@ -124,6 +129,7 @@ class Admission:
             try:
                 if info.session_id is not None:
                     self._check_quotas(info, is_replica)
+                    self._limits.record_update_size(info.byte_count)
                 self._check_space(info, is_replica)
             except RequestRefusedError:
                 if info.session_id is None:

@@ -15,6 +15,8 @@ import collections
 import logging
 import math
 
+import msgspec
+
 from bodega.protocol.blobs import BlobLocation, parse_blob_name
 from bodega.protocol.errors import HistoryLostError
 from bodega.protocol.history import START_MARK
@@ -29,7 +31,7 @@ from bodega.runtime.waiting import ChangeSignal
 from bodega.store.blob_storage import BlobStorage
 from bodega.store.partial_upload import PartialUpload
 from bodega.store.settings import StoreSettings
-from bodega.store.space_limits import SpaceLimits
+from bodega.store.space_limits import SpaceLimits, StoreUsage
 from bodega.transport.accepted_updates import LIST_PAGE_UPDATES, call_ledger, list_updates
 from bodega.transport.blobs import locate_blobs
 from bodega.transport.service import ServiceContext
@@ -85,6 +87,7 @@ class Collector:
         self._reported_incarnation = b""
         self._supersession_times: dict[str, float] = {}  # By download name.
         self._retained_keys: set[BlobKey] = set()
+        self._newest_keys: frozenset[BlobKey] = frozenset()  # Of `model`, without its closed segments.
         self._listed_update_number = 0
         self._listed_session_id = 0
         # Recently aggregated updates. A retried upload or replication may still bring a copy, and a
@@ -128,12 +131,12 @@ class Collector:
             *(update.location for update in self.needed_updates.values()),
         ]
 
-    def count_logged_bytes(self, member_number: int) -> int:
-        """Return the bytes of the member's updates here that only the log needs."""
+    def count_logged_bytes(self, member_number: int | None = None) -> int:
+        """Return the bytes of the updates here that only the log needs: of one member, or of all."""
         return sum(
             blob.info.byte_count
             for key, update in self.needed_updates.items()
-            if update.member_number == member_number
+            if member_number in (None, update.member_number)
             and key not in self.pending_updates
             and (blob := self._index.blobs.get(key))
         )
@@ -188,6 +191,12 @@ class Collector:
         has_lacked_space, self.has_lacked_space = self.has_lacked_space, False
         self._contact_deadline = asyncio.get_running_loop().time() + _CONTACT_TIMEOUT_SECONDS
         incarnation, topology_digest = self.incarnation, self._router.topology.digest
+        usage = self._record_usage()
+        is_low_on_space = (
+            has_lacked_space
+            or self._limits.is_undersized
+            or self._storage.free_byte_count < self._limits.retention_bytes
+        )
         retention = await call_ledger(
             self._router,
             GetBlobRetention(
@@ -199,12 +208,14 @@ class Collector:
                 max(self.retained_models, default=-1),
                 self._mark,
                 self._challenge,
-                has_lacked_space or self._storage.free_byte_count < self._limits.retention_bytes,
+                is_low_on_space,
                 topology_version=self._router.topology.version,
                 has_refused_update=has_refused_update,
                 model_version=self.model.version if self.model else -1,
                 min_checkpoint_number=self._min_checkpoint_number,
                 min_log_start_number=self._min_log_start_number,
+                is_undersized=self._limits.is_undersized,
+                is_log_full=has_lacked_space or (is_low_on_space and self._is_log_full(usage)),
             ),
         )
         self._contact_deadline = math.inf
@@ -215,7 +226,7 @@ class Collector:
         self.session_owners.update(retention.session_owners)
         self._listed_session_id = max(retention.session_owners, default=self._listed_session_id)
         if retention.model and (self.model is None or retention.model.version > self.model.version):
-            self.model = retention.model
+            self.model, self._newest_keys = retention.model, _list_own_keys(retention.model)
         for model in retention.retained_models:
             self.retained_models[model.version] = model
             self._retained_keys.update(location.key for location in model.weight_locations)
@@ -233,10 +244,39 @@ class Collector:
         self.pass_count += 1
         self.pass_finished.notify_waiters()
         self._collect_expired_sessions(retention.expired_session_ids)
+        self._record_usage()
         self._collect_models([*self._listed_downloads, *self._download_deadlines])
         await self._collect_released_updates(released_number)
         await self._discard_abandoned_uploads(frozenset(retention.expired_session_ids))
         await self._storage.reclaim_space(self.collected_update_number)
+
+    def _record_usage(self) -> StoreUsage:
+        """Superseded blobs and closed segments do not count as versions, so the reserve displaces them."""
+        newest_version = self.model.version if self.model else -1
+        partial_infos = [upload.info for upload in self._storage.partial_uploads.values()]
+        retained_byte_count = unpublished_byte_count = 0
+        for info in (*partial_infos, *(blob.info for blob in self._index.models.values())):
+            if info.key in self._newest_keys or info.key in self._retained_keys:
+                retained_byte_count += info.byte_count
+            elif info.session_id is None and parse_blob_name(*info.key).model_version > newest_version:
+                unpublished_byte_count += info.byte_count
+        usage = StoreUsage(
+            self._storage.free_byte_count,
+            self._index.member_byte_counts.total() + sum(info.byte_count for info in partial_infos),
+            retained_byte_count,
+            unpublished_byte_count,
+            len(self.retained_models),
+        )
+        self._limits.record_usage(usage)
+        return usage
+
+    def _is_log_full(self, usage: StoreUsage) -> bool:
+        """The other half of the room for updates is for those that arrive during the checkpoint."""
+        model_byte_count = sum(blob.info.byte_count for blob in self._index.models.values())
+        superseded_byte_count = max(
+            0, model_byte_count - usage.retained_byte_count - usage.unpublished_byte_count
+        )
+        return self._limits.lacks_space(usage, self.count_logged_bytes() - superseded_byte_count)
 
     def _record_downloads(self, download_names: list[str], has_new_challenge: bool) -> None:
         """Each leader sends a new challenge, and knows of no read before its election."""
@@ -330,6 +370,13 @@ class Collector:
 
     def delete_blob(self, key: BlobKey) -> None:
         self.deleted_blob_count += self._index.remove_blob(key)
+
+
+def _list_own_keys(model: ModelVersion) -> frozenset[BlobKey]:
+    own_log = model.log[-1:] if model.is_logged else ()
+    return (
+        model if len(own_log) == len(model.log) else msgspec.structs.replace(model, log=own_log)
+    ).blob_keys
 
 
 def _select_later_updates(

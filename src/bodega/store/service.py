@@ -37,14 +37,14 @@ class StoreService:
         self._name = context.process_name
         settings = context.config.get_settings("store", StoreSettings)
         schema = create_update_schema(context.config.model_schema, context.config.manifest)
-        limits = SpaceLimits(context.config, lambda: context.router.topology)
+        self._limits = limits = SpaceLimits(context.config, lambda: context.router.topology)
         self._storage = storage = BlobStorage(
             context.data_directory, context.runtime.disk, schema, settings, lambda: limits.repair_bytes
         )
         self._index = storage.index
         self._collector = collector = Collector(context, storage, settings, limits)
-        self._admission = Admission(context, storage, collector, settings, limits.update_byte_count, limits)
-        self._pacing = TransferPacing(context, collector, limits.update_byte_count)
+        self._admission = Admission(context, storage, collector, settings, limits.max_update_bytes, limits)
+        self._pacing = TransferPacing(context, collector, limits.max_update_bytes)
         self._replicator = Replicator(context, storage, settings)
         self._receiver = UploadReceiver(
             context, storage, collector, self._admission, self._replicator, self._check_loaded
@@ -90,7 +90,7 @@ class StoreService:
             "lacks_update_space": float(
                 self._is_loaded and (has_space_error or self._admission.lacks_update_space)
             ),
-            **({"spare_disk_bytes": self._admission.spare_byte_count} if self._is_loaded else {}),
+            **(self._get_space_metrics() if self._is_loaded else {}),
             "blob_count": len(self._index.blobs),
             "stored_bytes": self._index.member_byte_counts.total(),
             "partial_upload_count": len(self._storage.partial_uploads),
@@ -111,6 +111,13 @@ class StoreService:
             "repaired_blobs_total": self._repairer.repaired_blob_count,
             **self._slow_node_check.get_metrics(),
             **self._pacing.get_metrics(),
+        }
+
+    def _get_space_metrics(self) -> dict[str, float]:
+        return {
+            "spare_disk_bytes": self._admission.spare_byte_count,
+            "version_disk_bytes": self._admission.version_byte_count,
+            "is_undersized": float(self._limits.is_undersized),
         }
 
     async def run(self) -> None:

@@ -1,30 +1,79 @@
-"""How much disk space each kind of write must leave free.
+"""How much disk space each kind of write must leave free (journal/disk-reserve.md).
 
-Only the publication of a version frees updates, so every other write leaves room for the next version.
+Only the publication of a checkpoint frees updates, so every other write leaves room for the next one. That
+reserve also covers an outage, unless the disk is *undersized*: too small for that reserve and the versions.
 """
 
 from collections.abc import Callable
+from typing import NamedTuple
 
 from bodega.protocol.config import NodeConfig
-from bodega.protocol.model.blob_sizes import estimate_update_bytes, estimate_version_bytes
+from bodega.protocol.limits import MIN_RETAINED_COUNT, MIN_UNDERSIZED_RETAINED_COUNT
+from bodega.protocol.model.blob_sizes import (
+    estimate_retained_bytes,
+    estimate_update_bytes,
+    estimate_version_bytes,
+)
 from bodega.protocol.model.encodings import get_upload_encoding
-from bodega.protocol.topology import Topology
+from bodega.protocol.topology import ProcessRole, Topology
 from bodega.store.settings import StoreSettings
-from bodega.store.version_share import MIN_COPY_COUNT, compute_version_share
+from bodega.store.version_share import MIN_COPY_COUNT, compute_healthy_share, compute_version_share
+
+
+class StoreUsage(NamedTuple):
+    free_byte_count: int  # Of the disk, which the stores of a host share.
+    stored_byte_count: int
+    retained_byte_count: int  # Of those, for the newest version and the retained ones.
+    unpublished_byte_count: int  # For the next version.
+    retained_count: int  # Of versions, with the newest checkpoint.
+
+
+class _Shares(NamedTuple):
+    outage: float
+    healthy: float
+    store_count: int  # On this host.
 
 
 class SpaceLimits:
     """The limits, in ascending order. The topology decides this disk's share of a version."""
 
     def __init__(self, config: NodeConfig, get_topology: Callable[[], Topology]) -> None:
-        self.update_byte_count = estimate_update_bytes(
+        self.max_update_bytes = self.update_byte_count = estimate_update_bytes(
             config.model_schema, get_upload_encoding(config.manifest)
         )
+        self.is_undersized = False
         self._version_byte_count = estimate_version_bytes(config.model_schema, config.manifest)
+        self._retained_bytes = estimate_retained_bytes(config.model_schema, config.manifest)
         self._min_free_bytes = config.get_settings("store", StoreSettings).min_free_bytes
         self._get_topology = get_topology
         self._node = config.name
-        self._version_share: tuple[Topology | None, float] = None, 0.0
+        self._cached_shares: tuple[Topology | None, _Shares] = None, _Shares(0.0, 0.0, 1)
+        self._unused_quota_bytes = 0
+
+    def record_update_size(self, byte_count: int) -> None:
+        """A sampled update has as little as a thirty-second of `max_update_bytes`."""
+        self.update_byte_count = min(byte_count, self.max_update_bytes)
+
+    def record_usage(self, usage: StoreUsage) -> None:
+        """An undersized disk has a quota for versions, and reserves what they do not use yet.
+
+        So a store that has few slices of the newest version reserves more than its share, and updates
+        cannot take the room that the stores with many slices lack.
+        """
+        shares, retained_bytes = self._shares, self._retained_bytes
+        stored_bytes = shares.store_count * usage.stored_byte_count
+        required_bytes = self._outage_bytes + shares.healthy * retained_bytes.count_bytes(MIN_RETAINED_COUNT)
+        self.is_undersized = usage.free_byte_count + stored_bytes < self._min_free_bytes + required_bytes
+        retained_count = max(usage.retained_count, MIN_UNDERSIZED_RETAINED_COUNT)
+        quota_bytes = shares.healthy * (self._version_byte_count + retained_bytes.count_bytes(retained_count))
+        unused_bytes = round(quota_bytes) - shares.store_count * usage.retained_byte_count
+        unused_bytes = max(unused_bytes, self.healthy_reserve_bytes)
+        self._unused_quota_bytes = max(0, unused_bytes - usage.unpublished_byte_count)
+
+    def lacks_space(self, usage: StoreUsage, byte_count: int) -> bool:
+        """Return whether an update would be refused if each store of the host had `byte_count` more."""
+        free_byte_count = usage.free_byte_count - self._shares.store_count * byte_count
+        return free_byte_count < self.update_bytes + self.update_byte_count
 
     @property
     def model_bytes(self) -> int:
@@ -34,32 +83,56 @@ class SpaceLimits:
     @property
     def repair_bytes(self) -> int:
         """For any other lost copy, for the replica of a new update, and for an admitted blob's chunks."""
-        return self._min_free_bytes // 2 + self._version_share_bytes
+        return self._min_free_bytes // 2 + self.reserve_bytes
 
     @property
     def update_bytes(self) -> int:
-        return max(
-            self._min_free_bytes + min(self._version_byte_count, self._version_share_bytes),
-            self.repair_bytes + self.update_byte_count,
-        )
+        return self._compute_update_limit(self.reserve_bytes)
 
     @property
     def third_copy_bytes(self) -> int:
-        return self.update_bytes + self._copy_count * self.update_byte_count
+        return self._compute_update_limit(self._outage_bytes) + self._copy_count * self.update_byte_count
 
     @property
     def retention_bytes(self) -> int:
-        """Below this, the ledger stops raising the number of retained versions.
+        """Below this, the ledger stops raising the number of retained versions, and keeps no closed segment.
 
         Further versions may be retained before the ledger has the report.
         """
-        return self.third_copy_bytes + self._min_free_bytes // 4 + self._version_share_bytes
+        return self.third_copy_bytes + self._min_free_bytes // 4 + self._outage_bytes
 
     @property
-    def _version_share_bytes(self) -> int:
-        if (topology := self._get_topology()) is not self._version_share[0]:
-            self._version_share = topology, compute_version_share(topology, self._node)
-        return round(self._version_share[1] * self._version_byte_count)
+    def reserve_bytes(self) -> int:
+        return min(self._outage_bytes, self._unused_quota_bytes) if self.is_undersized else self._outage_bytes
+
+    @property
+    def healthy_reserve_bytes(self) -> int:
+        """The disk's share of the next version while every store is up."""
+        return round(self._shares.healthy * self._version_byte_count)
+
+    def _compute_update_limit(self, reserve_bytes: int) -> int:
+        return max(
+            self._min_free_bytes + min(self._version_byte_count, reserve_bytes),
+            self._min_free_bytes // 2 + reserve_bytes + self.update_byte_count,
+        )
+
+    @property
+    def _outage_bytes(self) -> int:
+        return round(self._shares.outage * self._version_byte_count)
+
+    @property
+    def _shares(self) -> _Shares:
+        if (topology := self._get_topology()) is not self._cached_shares[0]:
+            node, stores = self._node, topology.node_stores.get(self._node) or [""]
+            self._cached_shares = (
+                topology,
+                _Shares(
+                    compute_version_share(topology, node),
+                    compute_healthy_share(topology, node),
+                    topology.count_host_processes(stores[0], ProcessRole.STORE),
+                ),
+            )
+        return self._cached_shares[1]
 
     @property
     def _copy_count(self) -> int:

@@ -1,10 +1,11 @@
 """How much of a model version one disk must have room for (journal/disk-reserve.md).
 
 An upload takes any stores with room that form a quorum. So the next version fits, however its slices are
-placed, if the full disks always leave such stores: also after the loss of a zone or of a minority of nodes.
+placed, if the full disks always leave such stores.
 """
 
 import collections
+from collections.abc import Callable
 
 from bodega.protocol.topology import BLOB_REPLICA_COUNT, LEDGER_GROUP, Topology
 
@@ -12,17 +13,37 @@ MIN_COPY_COUNT = 2
 
 
 def compute_version_share(topology: Topology, node: str) -> float:
-    """Return the multiple of a version's size for the disk of `node`, which the nodes of its host share."""
+    """Return the multiple of a version's size that suffices after the loss of a zone or of a minority."""
+    return _compute_host_share(topology, node, lambda nodes: _compute_outage_share(topology, nodes))
+
+
+def compute_healthy_share(topology: Topology, node: str) -> float:
+    """Return the multiple of a version's size that suffices while every store is up."""
+    share = _compute_host_share(topology, node, lambda nodes: _compute_domain_share(topology, nodes, node))
+    return min(share, compute_version_share(topology, node))
+
+
+def _compute_host_share(topology: Topology, node: str, compute_share: Callable[[set[str]], float]) -> float:
+    """The nodes of a host share its disk."""
     copy_count = max(MIN_COPY_COUNT, topology.blob_quorum_size)
     hosts = {process.node: process.machine_host for process in topology.processes.values()}
     nodes = {topology.processes[store].node for store in topology.active_stores}
     if node not in hosts or not nodes:
         return copy_count
     node_count = max(1, sum(hosts[other] == hosts[node] for other in nodes))
-    return min(copy_count, node_count * _compute_node_share(topology, nodes))
+    return min(copy_count, node_count * compute_share(nodes))
 
 
-def _compute_node_share(topology: Topology, nodes: set[str]) -> float:
+def _compute_domain_share(topology: Topology, nodes: set[str], node: str) -> float:
+    """The copies of a slice take different failure domains, until all but `quorum_size - 1` are full."""
+    domains = topology.node_zones if topology.requires_two_zones else {name: name for name in {*nodes, node}}
+    sizes, quorum_size = collections.Counter(domains[name] for name in nodes), topology.blob_quorum_size
+    if len(sizes) < quorum_size:
+        return 1.0
+    return min(1.0, quorum_size / (len(sizes) - quorum_size + 1)) / max(1, sizes[domains[node]])
+
+
+def _compute_outage_share(topology: Topology, nodes: set[str]) -> float:
     quorum_size, voter_count = topology.blob_quorum_size, len(topology.replicas.get(LEDGER_GROUP, ()))
     minority_count = max(0, voter_count - 1) // 2
     zone_sizes = sorted(collections.Counter(topology.node_zones[node] for node in nodes).values())

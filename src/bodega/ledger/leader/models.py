@@ -136,6 +136,7 @@ class ModelServer:
 
         await self._term.wait_until(self._term.update_signal, has_work, request.wait_seconds)
         await self._term.leadership.confirm_leadership()
+        store_space = self._term.submissions.store_space
         return messages.AggregationState(
             live.model,
             live.update_count,
@@ -144,8 +145,9 @@ class ModelServer:
             () if peer.role == Role.NODE else live.lost_update_numbers,
             self._schedule.is_due,
             self._schedule.is_checkpoint_due,
-            live.update_count if self._term.submissions.is_space_low else self._schedule.min_log_start_number,
+            live.update_count if store_space.is_log_full else self._schedule.min_log_start_number,
             self._schedule.due_update_count,
+            store_space.is_low,
         )
 
     async def report_aggregation_progress(
@@ -180,10 +182,11 @@ class ModelServer:
     ) -> messages.BlobRetention:
         self._term.check_topology_version(request.topology_version)
         await self._term.check_marks([request.mark])
-        self._term.submissions.is_store_low_on_space[request.store] = request.is_low_on_space
-        if request.has_refused_update and request.is_low_on_space:
-            self._schedule.truncate_log(self._live.update_count)
-        if request.has_refused_update:
+        store_space = self._term.submissions.store_space
+        store_space.record_report(request)
+        if request.has_refused_update and store_space.is_refusal_blocking(request):
+            if request.is_log_full and self._live.model:
+                self._schedule.truncate_log(self._live.model.last_update_number)
             self._request_version(self._live.update_count)
         if request.min_checkpoint_number:
             self._schedule.truncate_log(request.min_log_start_number)

@@ -11,9 +11,9 @@ from bodega.ledger import commands
 from bodega.ledger.leader.client_reports import ClientReports
 from bodega.ledger.leader.incarnations import Copies, StoreIncarnations
 from bodega.ledger.leader.required_features import RequiredFeatures
+from bodega.ledger.leader.store_space import StoreSpace
 from bodega.ledger.leader.validation import build_accept_command, limit_work, verify_receipts
 from bodega.ledger.ranges import contains_ranges
-from bodega.ledger.retained_models import MAX_RETAINED_BYTES
 from bodega.ledger.state import LedgerState
 from bodega.ledger.steering import compute_learning_rate
 from bodega.ledger.weights.outlier_rule import OutlierRule
@@ -50,7 +50,7 @@ class Submissions:
         backlogs: ClientReports[SessionBacklog],
     ) -> None:
         self.incarnations = StoreIncarnations(context.router, context.runtime.random)
-        self.is_store_low_on_space: dict[str, bool] = {}
+        self.store_space = StoreSpace(state.live, self._get_topology)
         self._config = context.config
         self._state = state
         self._leadership = leadership
@@ -62,10 +62,6 @@ class Submissions:
         self._decider = UpdateDecider(
             state, lambda: create_rule(state.live.model_norms or manifest_norms), backlogs.get_report
         )
-
-    @property
-    def is_space_low(self) -> bool:
-        return any(map(self.is_store_low_on_space.get, self._get_topology().active_stores))
 
     def find_rebase_version(self, member_number: int, request: GetRebaseVersion) -> ModelVersion | None:
         return self._decider.find_rebase_version(member_number, request) if self._logs_decisions() else None
@@ -163,15 +159,8 @@ class Submissions:
         for key, copies in blobs:  # Again, as a store may have restarted while a later blob was checked.
             if not self._has_quorum(copies):
                 return _create_quorum_error(key)
-        max_retained_bytes = MAX_RETAINED_BYTES
-        if self.is_space_low:
-            version_bytes = sum(part.byte_count for part in request.model.slices)
-            max_retained_bytes = min(
-                max_retained_bytes, max(1, len(self._state.live.retained_models) * version_bytes)
-            )
-        return await self._leadership.propose_command(
-            commands.encode_command(commands.PublishCommand(request.model, max_retained_bytes))
-        )
+        command = self.store_space.create_command(request.model)
+        return await self._leadership.propose_command(commands.encode_command(command))
 
     def _has_quorum(self, copies: Copies) -> bool:
         return self.incarnations.has_quorum(self._get_topology(), copies)

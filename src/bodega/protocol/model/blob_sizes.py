@@ -2,8 +2,9 @@
 
 import math
 from collections.abc import Mapping
+from typing import NamedTuple
 
-from bodega.protocol.limits import MIN_RETAINED_COUNT
+from bodega.protocol.model.anchors import MAX_STEP_COUNT
 from bodega.protocol.model.encodings import describe_upload
 from bodega.protocol.run.manifest import Aggregation, Encoding, RunManifest, TensorSpec
 from bodega.protocol.stores.store_messages import MAX_BATCH_BLOBS, MAX_BATCH_BYTES
@@ -27,11 +28,24 @@ def estimate_version_bytes(schema: Mapping[str, TensorSpec], manifest: RunManife
     return weight_byte_count + _count_state_bytes(schema, manifest.aggregation)
 
 
-def estimate_retained_bytes(schema: Mapping[str, TensorSpec], manifest: RunManifest) -> tuple[int, int]:
-    """Return the bytes of one copy of the versions that stay: without the newest one's state, and with it."""
-    version_byte_count = estimate_version_bytes(schema, manifest)
-    byte_count = version_byte_count + (MIN_RETAINED_COUNT - 1) * count_tensor_bytes(schema)
-    return byte_count - _count_state_bytes(schema, manifest.aggregation), byte_count
+class RetainedBytes(NamedTuple):
+    """Of one copy."""
+
+    newest: int  # Of the newest checkpoint, with its state, and of what tasks download.
+    state: int  # The part of that which a member alone may not need.
+    weights: int  # Of each older version.
+
+    def count_bytes(self, version_count: int) -> int:
+        return self.newest + (version_count - 1) * self.weights
+
+
+def estimate_retained_bytes(schema: Mapping[str, TensorSpec], manifest: RunManifest) -> RetainedBytes:
+    byte_count = estimate_version_bytes(schema, manifest)
+    if manifest.download_encoding == Encoding.BF16:
+        byte_count += (MAX_STEP_COUNT - 1) * estimate_update_bytes(schema, Encoding.ROTATED2)
+    return RetainedBytes(
+        byte_count, _count_state_bytes(schema, manifest.aggregation), count_tensor_bytes(schema)
+    )
 
 
 def compute_max_update_bytes(schema: Mapping[str, TensorSpec]) -> int:

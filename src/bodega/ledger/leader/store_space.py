@@ -1,0 +1,67 @@
+"""What the stores have last reported about their disks, and what the ledger retains as a result."""
+
+import asyncio
+from collections.abc import Callable
+
+from bodega.ledger.commands import PublishCommand
+from bodega.ledger.live_state import LiveState
+from bodega.ledger.retained_models import MAX_RETAINED_BYTES
+from bodega.protocol.ledger_messages import GetBlobRetention, ModelVersion
+from bodega.protocol.limits import MIN_RETAINED_COUNT, MIN_UNDERSIZED_RETAINED_COUNT
+from bodega.protocol.topology import Topology
+from bodega.protocol.versions import CLUSTER_VERSION_6
+
+_REFUSAL_TIMEOUT_SECONDS = 5.0
+
+
+class StoreSpace:
+    """Uploads avoid a full store, so only a majority of the stores shortens the log or the history."""
+
+    def __init__(self, live: LiveState, get_topology: Callable[[], Topology]) -> None:
+        self._live = live
+        self._get_topology = get_topology
+        self._low_stores: dict[str, bool] = {}
+        self._undersized_stores: dict[str, bool] = {}
+        self._full_versions: dict[str, int] = {}  # At which each store's log was full, or -1.
+        self._first_refusal = -1, 0.0  # Since the last acceptance: the count of updates, and the time.
+
+    @property
+    def is_low(self) -> bool:
+        return any(map(self._low_stores.get, self._get_topology().active_stores))
+
+    @property
+    def is_log_full(self) -> bool:
+        """A report from before the last checkpoint is outdated."""
+        version = self._live.model.checkpoint.version if self._live.model else 0
+        return self._has_majority({store: number >= version for store, number in self._full_versions.items()})
+
+    def record_report(self, report: GetBlobRetention) -> None:
+        self._low_stores[report.store] = report.is_low_on_space
+        self._undersized_stores[report.store] = report.is_undersized
+        self._full_versions[report.store] = report.model_version if report.is_log_full else -1
+
+    def is_refusal_blocking(self, report: GetBlobRetention) -> bool:
+        """Some undersized stores are usually full. That blocks only if most are, or no update is accepted."""
+        if not (report.is_undersized and report.is_log_full) or self.is_log_full:
+            return True
+        now, update_count = asyncio.get_running_loop().time(), self._live.update_count
+        if self._first_refusal[0] != update_count:
+            self._first_refusal = update_count, now
+        return now - self._first_refusal[1] >= _REFUSAL_TIMEOUT_SECONDS
+
+    def create_command(self, model: ModelVersion) -> PublishCommand:
+        """A lack of space stops the number of retained versions from growing, and never lowers it."""
+        retained_count = len(self._live.retained_models)
+        command = PublishCommand(model, MAX_RETAINED_BYTES)
+        if self.is_low:
+            version_bytes = sum(part.byte_count for part in model.slices)
+            command.max_retained_bytes = min(MAX_RETAINED_BYTES, max(1, retained_count * version_bytes))
+        if self._live.cluster_version >= CLUSTER_VERSION_6 and self._has_majority(self._undersized_stores):
+            command.min_retained_count = min(
+                max(retained_count, MIN_UNDERSIZED_RETAINED_COUNT), MIN_RETAINED_COUNT
+            )
+        return command
+
+    def _has_majority(self, flags: dict[str, bool]) -> bool:
+        stores = self._get_topology().active_stores
+        return 2 * sum(flags.get(store, False) for store in stores) > len(stores)

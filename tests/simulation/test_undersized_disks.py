@@ -1,0 +1,73 @@
+"""A run on disks that have room for two versions, but not for four and a reserve for an outage."""
+
+import asyncio
+
+import numpy as np
+import pytest
+
+from bodega.client.models.model_export import export_model, list_retained_versions
+from bodega.protocol.ledger_messages import EnableFeature, GetModelVersion, ListModelVersions
+from bodega.protocol.model import slices
+from bodega.protocol.run.features import LOGGED_VERSIONS
+from bodega.protocol.run.manifest import Aggregation, Encoding
+from bodega.protocol.tensors import encode_tensors
+from bodega.protocol.topology import ProcessInfo
+from bodega.simulation.deterministic import cluster
+from bodega.store.blob_storage import BlobStorage
+from tests.client.simulated import create_texts, simulate
+from tests.client.test_difference_downloads import list_services
+
+NODE_COUNT, SLICE_COUNT, SLICE_BYTES = 9, 9, 2**16
+PARAMETER_COUNT = SLICE_COUNT * SLICE_BYTES // 4
+INITIAL = {"weight": np.random.default_rng(0).normal(0, 1, PARAMETER_COUNT).astype(np.float32)}
+# 51 disks of 22.8 GB have 145 bytes for each of 8 billion parameters. Here they have less.
+DISK_BYTES = 125 * PARAMETER_COUNT // NODE_COUNT
+TASK_COUNT = 10  # Of each of two members.
+
+
+@pytest.fixture(autouse=True)
+def give_each_store_a_small_disk(monkeypatch):
+    def measure_free_space(storage):
+        infos = [part.info for part in (*storage.index.blobs.values(), *storage.partial_uploads.values())]
+        storage.free_byte_count = DISK_BYTES - sum(info.byte_count for info in infos)
+
+    create_options = cluster.ClusterOptions
+    encodings = {"download_encoding": "differences", "upload_encoding": Encoding.ROTATED2}
+    monkeypatch.setattr(BlobStorage, "_measure_free_space", measure_free_space)
+    monkeypatch.setattr(ProcessInfo, "machine_host", property(lambda process: process.node))
+    monkeypatch.setattr(slices, "MIN_SLICE_BYTES", SLICE_BYTES)
+    monkeypatch.setattr(cluster, "encode_tensors", lambda _: encode_tensors(INITIAL))
+    monkeypatch.setattr(cluster, "ClusterOptions", lambda **options: create_options(**options | encodings))
+
+
+async def train_member(harness, name):
+    async with harness.create_client(create_texts(TASK_COUNT, name)) as client:
+        async for task in client.iter_tasks(1):
+            await task.load_model()
+            await harness.train_task(task)
+            task.add_trained_tokens(128)
+            delta = np.random.default_rng(len(harness.requests)).normal(0, 0.01, PARAMETER_COUNT)
+            assert (await task.submit({"weight": delta.astype(np.float32)})).accepted
+
+
+@simulate(
+    aggregation=Aggregation.MEAN,
+    node_count=NODE_COUNT,
+    zone_count=3,
+    shard_count=1,
+    settings={"store": {"min_free_bytes": 0}},
+)
+async def test_the_run_logs_versions_and_retains_two_checkpoints(harness, tmp_path):
+    router = harness.cluster.router
+    assert router.topology.blob_quorum_size == 3
+    assert all(store.get_metrics()["is_undersized"] for store in list_services(harness, "store"))
+    await router.call_leader(EnableFeature(LOGGED_VERSIONS))
+    await asyncio.gather(train_member(harness, "first"), train_member(harness, "second"))
+    await router.call_leader(GetModelVersion(2 * TASK_COUNT, 30.0, is_checkpoint=True))
+    versions = await router.call_leader(ListModelVersions(0))
+    checkpoints = [model.version for model in versions if not model.is_logged]
+    assert 3 <= len(checkpoints) <= len(versions) / 2
+    assert [model.version for model in await list_retained_versions(router)] == checkpoints[-2:]
+    for version in checkpoints[-2:]:
+        await export_model(router, tmp_path / "model.safetensors", {}, version)  # It verifies the digests.
+    assert harness.cluster.log_checker.check_count > 10
