@@ -35,7 +35,7 @@ from bodega.bench.join_storm import measure_join_storm
 from bodega.bench.load import LoadConfig, SteadyLoad
 from bodega.bench.options import BenchOptions
 from bodega.bench.population import DEFAULT_SESSION_COUNT, BackgroundLoad
-from bodega.bench.preload import write_preloaded_shards
+from bodega.bench.preload import preload_node
 from bodega.bench.steady import PhaseTotals, run_phase
 from bodega.bench.stranded import measure_stranded
 from bodega.bench.testbed import Testbed
@@ -44,15 +44,8 @@ from bodega.client.fake_trainer import FAKE_TENSOR_NAME
 from bodega.client.settings import ClientSettings
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.health.status import poll_cluster
-from bodega.cluster.initial_snapshot import compact_bootstrap_log
 from bodega.cluster.model import fetch_model
-from bodega.node import layout
-from bodega.protocol.config import NodeConfig
 from bodega.protocol.ledger_messages import GetLedgerSummary
-from bodega.protocol.topology import format_shard_group
-from bodega.raft.storage import ReplicaDirectory
-from bodega.runtime.config_file import read_config_file
-from bodega.runtime.disk import Disk
 from bodega.runtime.tasks import cancel_tasks
 
 SCENARIOS = {"hot-tags": measure_hot_tags, "stranded": measure_stranded, "join-storm": measure_join_storm}
@@ -180,22 +173,6 @@ async def run_reconnection_phase(workers, claims_per_second, duration_seconds):
     start_time = time.monotonic()
     results = await asyncio.gather(*map(run_worker, workers))
     return PhaseTotals(time.monotonic() - start_time, results)
-
-
-async def preload_node(arguments):
-    config = read_config_file(layout.get_config_path(arguments.node_directory), NodeConfig)
-    topology, shard_count = config.topology, config.manifest.shard_count
-    replicas = {
-        shard: ReplicaDirectory(Disk(), layout.get_group_directory(arguments.node_directory, name, group))
-        for shard, group in enumerate(map(format_shard_group, range(shard_count)))
-        for name in topology.replicas[group]
-        if topology.processes[name].node == config.name
-    }
-    options = BenchOptions(preload_count=arguments.preload)
-    directories = {shard: replica.state_path for shard, replica in replicas.items()}
-    await write_preloaded_shards(directories, options, shard_count, arguments.registered)
-    for shard, replica in replicas.items():
-        compact_bootstrap_log(replica, topology.replicas[format_shard_group(shard)])
 
 
 async def run_steady(testbed, arguments):
@@ -502,7 +479,11 @@ def main():
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
     if arguments.command == "summarize":
         summarize_results(arguments.results)
-    asyncio.run(preload_node(arguments) if arguments.command == "preload" else run_with_testbed(arguments))
+    asyncio.run(
+        preload_node(arguments.node_directory, arguments.preload, arguments.registered)
+        if arguments.command == "preload"
+        else run_with_testbed(arguments)
+    )
 
 
 if __name__ == "__main__":

@@ -144,4 +144,4 @@ We had guessed that nine fewer processes would save 2. They saved 0.4, or less, 
 - **The main number misses its goal of 35 by 8%.** From 6.7 to 25 updates/s, C's servers went from 3.8 to 10.0 cores. So a record's marginal cost is 23, and 1.5 cores, or 15, do not depend on the load: renewals, heartbeats, polls and probes ([idle-cost.md](idle-cost.md)).
 - **A slow host's slices are loaded again and again,** as its verdict ends and returns. Without an injected fault, folds read 13 MB/s instead of 7, and in C the slow host's aggregator used more CPU than any other for a third of the work.
 
-The benchmark does not serve the third target yet. Each load process, and `prepare`, holds the whole model in memory, every server generates all of it, and the index cannot be preloaded.
+The run with 8 billion parameters is in [eight-billion.md](eight-billion.md).

@@ -17,11 +17,15 @@ from benchmarks.full_size.plan import SITES, Phase, Plan, RunDirectory, prepare_
 from benchmarks.full_size.report import format_figures, list_phases, summarize_run
 from benchmarks.full_size.results import MachineResult, read_result
 from benchmarks.full_size.windows import Window
+from bodega.cli.bench import parse_settings
 from bodega.cli.options import PATH
 from bodega.cluster.planning.machines import LOOPBACK_HOST
 
 _PLAN_OPTIONS = [
     ("--parameters", "parameter_count", 16_800_000, "A task's records and duration are scaled with it."),
+    ("--task-records", "task_record_count", 0, "0 for a count in proportion to --parameters."),
+    ("--preload", "preload_count", 0, "Tags that are registered and done at the start."),
+    ("--audit-seconds", "audit_seconds", 1800.0, "The timeout of the final audit."),
     ("--members", "member_count", 4000, "Each has a session and a running task."),
     ("--trainers", "trainer_count", 400, "The members that make the tasks of all."),
     (
@@ -68,6 +72,14 @@ def add_plan_options(command: Callable[..., None]) -> Callable[..., None]:
         callback=split_triples,
         help="Replaces the one phase of --phase-seconds at --load-fraction. Repeatable.",
     )(command)
+    command = click.option(
+        "--set",
+        "settings",
+        multiple=True,
+        metavar="SECTION.KEY=VALUE",
+        callback=parse_settings,
+        help="Override a server setting. Repeatable.",
+    )(command)
     description = "At the start of this phase, half of the members vanish."
     command = click.option("--vanish", "vanishing_phase", metavar="NAME", help=description)(command)
     description = "At the start of this phase, one member joins with that many pre-tagged records."
@@ -91,6 +103,8 @@ def create_plan(
 ) -> Plan:
     if previous_python and phases:
         raise click.UsageError("a rehearsal has its own phases, so --previous-python excludes --phase")
+    if previous_python and options["preload_count"]:
+        raise click.UsageError("--previous-python excludes --preload, which writes this release's format")
     names, joining_counts = {name for name, *_ in phases}, dict([large_join] if large_join else [])
     extra_counts = dict([surge] if surge else [])
     if len(names) < len(phases):

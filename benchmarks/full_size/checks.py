@@ -2,6 +2,10 @@
 
 import asyncio
 import collections
+import functools
+import itertools
+import logging
+import time
 
 import numpy as np
 
@@ -11,33 +15,90 @@ from benchmarks.full_size.results import LedgerResult, LoadLog, MachineResult
 from bodega.bench.crowd_check import check_records, collect_record_ids
 from bodega.bench.model import list_versions
 from bodega.bench.model_deltas import StandInModel
-from bodega.bench.model_replay import count_wrong_slices, select_windows
+from bodega.bench.model_replay import WeightWindow, count_wrong_slices, select_ranges
 from bodega.bench.steady import compare_totals
 from bodega.bench.testbed import Testbed
+from bodega.client.models.model_export import download_final_model
+from bodega.cluster.audit import checks as audit
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.model import fetch_model
+from bodega.protocol.ledger_messages import ModelVersion
 from bodega.protocol.model.sampled_blocks import SAMPLE_DIVISORS
+from bodega.protocol.model.slices import ModelLayout, TensorRange
 from bodega.protocol.run.features import SAMPLED_UPLOADS
+from bodega.protocol.tensors import get_dtype
 from bodega.transport.accepted_updates import list_updates
+from bodega.transport.blobs import BlobReader, ByteRange
+from bodega.transport.router import Router
 
+logger = logging.getLogger(__name__)
+
+_CONCURRENT_READ_COUNT = 32
 _REPLAYED_VERSION_COUNT = 16  # Each replay takes all updates up to its version.
 
 
 async def check_cluster(context: Context, cluster: ClusterDirectory, prefix: str = "") -> LedgerResult:
-    """Compare the model and the shards of an idle `cluster` with its ledger, and audit the replicas."""
+    """Compare the model and the shards of an idle `cluster` with its ledger.
+
+    Of a model without distinct values, this reads only the exact tensor and the ranges for a replay.
+    """
+    model, cluster_plan = context.plan.create_model(), cluster.read_config().plan
+    layout = ModelLayout(cluster_plan.model_schema)
+    is_sampled = SAMPLED_UPLOADS in cluster_plan.manifest.required_features
     async with cluster.connect_as_operator() as router:
-        testbed, weights = Testbed(cluster, router, {}), await fetch_model(cluster)
-        updates, versions = await list_updates(router, 0, 2**31), await list_versions(router)
+        testbed, updates = Testbed(cluster, router, {}), await list_updates(router, 0, 2**31)
+        ranges = [(0, layout.slices[0][0]), *(select_ranges(layout, len(updates)) if is_sampled else [])]
+        _, (exact, *windows) = await download_final_model(
+            router, functools.partial(_read_windows, layout, ranges)
+        )
+        versions = await list_versions(router)
         violations = await compare_totals(testbed, sum(update.record_count for update in updates), 0)
-    is_sampled = SAMPLED_UPLOADS in cluster.read_config().plan.manifest.required_features
-    model, max_divisor = context.plan.create_model(), max(SAMPLE_DIVISORS) if is_sampled else 1
-    violations["wrong_model_block"], _ = await asyncio.gather(
-        asyncio.to_thread(model.count_wrong_blocks, weights, updates, versions, max_divisor),
-        context.run_command("audit", cluster.path, is_required=False),
-    )
+    if model.has_distinct_values:
+        weights, max_divisor = await fetch_model(cluster), max(SAMPLE_DIVISORS) if is_sampled else 1
+        wrong_count = await asyncio.to_thread(
+            model.count_wrong_blocks, weights, updates, versions, max_divisor
+        )
+    else:
+        wrong_count = int(not model.is_exact_tensor_correct(np.frombuffer(exact.data), updates, versions))
+    violations["wrong_model_block"] = wrong_count
     context.result.violations |= {prefix + kind: count for kind, count in violations.items()}
-    windows = select_windows(weights, len(updates)) if is_sampled else []
     return LedgerResult(len(testbed.shard_groups), updates, versions, windows)
+
+
+async def _read_windows(
+    layout: ModelLayout, ranges: list[tuple[int, TensorRange]], router: Router, version: ModelVersion
+) -> list[WeightWindow]:
+    slots = asyncio.Semaphore(_CONCURRENT_READ_COUNT)
+
+    def count_bytes(name: str, start: int, stop: int) -> int:
+        return (stop - start) * get_dtype(layout.schema[name].dtype).itemsize
+
+    async def read_window(index: int, window: TensorRange) -> WeightWindow:
+        offset = 0 if index else len(layout.header)
+        for name, start, stop in layout.slices[index]:
+            offset += count_bytes(name, start, window.start if name == window.name else stop)
+            if name == window.name:
+                break
+        byte_range = ByteRange(version.weight_locations[index], offset, offset + count_bytes(*window))
+        async with slots:
+            chunks = BlobReader(router).iter_chunks([byte_range])
+            return WeightWindow(index, window, b"".join([bytes(chunk.data) async for chunk in chunks]))
+
+    return await asyncio.gather(*itertools.starmap(read_window, ranges))
+
+
+async def audit_cluster(context: Context, cluster: ClusterDirectory) -> None:
+    """The preloaded tags are in no update, so the audit must report exactly their count."""
+    plan, start_time = context.plan, time.monotonic()
+    done_count = plan.preload_count // plan.shard_count * plan.shard_count
+    expected_findings = [f"{done_count} done tags belong to no accepted update"] if done_count else []
+    try:
+        findings = (await asyncio.wait_for(audit.audit_cluster(cluster), plan.audit_seconds)).findings
+    except TimeoutError:
+        findings = [f"it has exceeded audit_seconds={plan.audit_seconds:g}"]
+    logger.info("the audit has ended after %.1f s", time.monotonic() - start_time)
+    if findings != expected_findings:
+        context.result.errors.append(f"the audit has {findings=}, expected {expected_findings}")
 
 
 def find_violations(results: list[MachineResult]) -> dict[str, int]:
@@ -48,7 +109,7 @@ def find_violations(results: list[MachineResult]) -> dict[str, int]:
     members = [member for load in loads for member in load.members]
     logs = [unpack_log(member, ledger.shard_count) for member in members]
     violations = collections.Counter(operator.violations)
-    violations.update(check_records(ledger.updates, logs, ledger.shard_count))
+    violations.update(check_records(ledger.updates, logs, ledger.shard_count, operator.plan.preload_count))
     violations["healthy_session_expired"] += sum(len(load.expired_passive_ids) for load in loads)
     trained_ids = np.sort(collect_record_ids(ledger.updates, logs))
     violations["untrained_record_settled"] = sum(

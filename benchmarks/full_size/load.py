@@ -30,7 +30,7 @@ _FIRST_PASSIVE_NUMBER, FIRST_JOINER_NUMBER = 100_000, 200_000  # Trainers count 
 _FIRST_LARGE_JOINER_NUMBER, _FIRST_EXTRA_NUMBER = 290_000, 400_000
 _EXTRA_TASK_COUNT = 12
 _LOOP_CHECK_SECONDS = 0.1
-_STOP_TIMEOUT_SECONDS = 120.0
+_STOP_TIMEOUT_SECONDS = 240.0
 
 
 class LoadConfig(msgspec.Struct):
@@ -49,14 +49,22 @@ class LoadWorker:
         self._cluster_config = run.cluster.read_config()
         self._environment = MemberEnvironment(plan, plan.create_model(), run.path)
         self._log = self._environment.log
+        schema = self._cluster_config.plan.model_schema
+        self._downloader = None if plan.is_rehearsal else StandInDownloader(schema)
         self._clock = CycleClock(plan.compute_cycle_seconds(plan.first_load_fraction))
         self._passive_sessions: list[Session] = []
         self._members: dict[asyncio.Task[None], Member] = {}
         self._schedules: list[asyncio.Task[None]] = []  # `stop_load` cancels them.
         logging.basicConfig(format="%(asctime)s %(name)s %(message)s")
 
+    async def __aenter__(self) -> Self:
+        return self
+
     async def __aexit__(self, *_: object) -> None:
         await cancel_tasks([*self._schedules, *self._members])
+
+    async def start_load(self) -> None:
+        raise NotImplementedError
 
     async def apply_phase(self, phase: Phase) -> None:
         self._clock.set_cycle_seconds(self._plan.compute_cycle_seconds(phase.load_fraction))
@@ -104,20 +112,23 @@ class TrainerWorker(LoadWorker):
             for index in range(plan.member_count - plan.trainer_count)[share]
         ]
         self._passive_sessions = await open_passive_sessions(members, plan.model_options.records_per_task)
-        self._downloader = StandInDownloader(self._environment.directory)
+        return self
+
+    async def start_load(self) -> None:
+        plan, share = self._plan, slice(self._config.index, None, self._config.count)
         schedules = [*map(self._run_slot, range(plan.trainer_count)[share]), self._time_event_loop()]
         if plan.kill_interval_seconds:
             schedules.append(self._kill_members())
         self._schedules += map(asyncio.create_task, schedules)
-        return self
 
     async def apply_phase(self, phase: Phase) -> None:
-        """The passive members that vanish stay away, and the trainers get successors."""
+        """The passive members that vanish stay away. The trainers' successors stand for survivors."""
         await super().apply_phase(phase)
         for slot in range(phase.extra_trainer_count)[self._config.index :: self._config.count]:
             self._schedules.append(asyncio.create_task(self._run_extra_slot(slot, phase)))
         if phase.has_vanishing_members:
             for task in list(self._members)[::2]:
+                self._members[task].has_vanished = True
                 self._kill_member(task)
             vanished_sessions, self._passive_sessions = (
                 self._passive_sessions[::2],
@@ -138,11 +149,16 @@ class TrainerWorker(LoadWorker):
     async def _run_slot(self, slot: int) -> None:
         plan, schedule = self._plan, await self._create_schedule(slot)
         downloader = None if slot >= plan.trainer_count - plan.production_trainer_count else self._downloader
+        has_anchor = True  # The first member stands for one that had joined before the run's measured part.
         for number in itertools.count(slot + 1, plan.trainer_count):
             member = self._create_member(number, plan_corpus(plan, number))
+            member.has_anchor = has_anchor and downloader is not None
             member.create_tagged_client(slot, downloader)
             self._start_member(member, schedule)
             await member.has_left_slot.wait()
+            has_anchor = member.has_vanished
+            if member.has_failed:
+                return
 
     async def _run_extra_slot(self, slot: int, phase: Phase) -> None:
         """Its members stand for those that had joined earlier, so they download no whole anchor."""
@@ -188,10 +204,9 @@ class TrainerWorker(LoadWorker):
 class JoinerWorker(LoadWorker):
     """Members that tag and register as much raw text as the run trains, train a little and leave."""
 
-    async def __aenter__(self) -> Self:
+    async def start_load(self) -> None:
         if self._plan.join_interval_seconds:
             self._schedules.append(asyncio.create_task(self._start_joiners()))
-        return self
 
     async def apply_phase(self, phase: Phase) -> None:
         """The first machine has the phase's large member, whose records are pre-tagged."""
@@ -202,7 +217,7 @@ class JoinerWorker(LoadWorker):
             member = self._create_member(
                 number, msgspec.structs.replace(corpus, record_count=phase.joining_record_count)
             )
-            member.create_tagged_client()
+            member.create_tagged_client(0, self._downloader)
             self._schedules.append(asyncio.create_task(self._run_until_joined(member)))
 
     async def _start_joiners(self) -> None:
@@ -224,7 +239,8 @@ class JoinerWorker(LoadWorker):
             first_shared_id=FIRST_TEXT_SHARED_ID,
         )
         member = self._create_member(number, corpus)
-        await asyncio.to_thread(member.create_text_client)
+        member.has_anchor = True  # Whole anchors are downloaded by the trainers' successors.
+        await asyncio.to_thread(member.create_text_client, self._downloader)
         await self._run_until_joined(member)
 
     async def _run_until_joined(self, member: Member) -> None:

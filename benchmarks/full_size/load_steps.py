@@ -9,8 +9,8 @@ from bodega.protocol.ledger_messages import GetAggregationState
 
 
 async def run_phases(context: Context, apply_phase: Callable[[Phase], Awaitable[None]]) -> None:
-    """Each load machine runs this. They start together, once every slot could have submitted two tasks."""
-    min_count = 2 * context.plan.trainer_count
+    """Each load machine runs this. They start together, once every slot could have submitted a task."""
+    min_count = context.plan.trainer_count
     await context.wait_for_response(GetAggregationState(), lambda state: state.accepted_count >= min_count)
     loop = asyncio.get_running_loop()
     end_time = loop.time()

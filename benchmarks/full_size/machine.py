@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 
 from benchmarks.full_size import rehearsal_steps
-from benchmarks.full_size.checks import check_cluster
+from benchmarks.full_size.checks import audit_cluster, check_cluster
 from benchmarks.full_size.context import Context
 from benchmarks.full_size.load import JoinerWorker, LoadConfig, LoadWorker, TrainerWorker
 from benchmarks.full_size.load_steps import run_phases
@@ -33,7 +33,7 @@ async def run_machine(run: RunDirectory, host: str, output_path: Path) -> Machin
     nodes = {
         index: machine.name for index, machine in enumerate(plan.list_machines()) if machine.host == host
     }
-    await asyncio.to_thread(run.write_missing_models, list(nodes.values()))
+    await run.fill_servers(list(nodes.values()))
     async with run.cluster.connect_as_operator() as router:
         context = Context(run, router, result)
         try:
@@ -89,6 +89,7 @@ async def _run_operator(context: Context) -> None:
         await cancel_tasks(tasks)
     await context.wait_for_response(GetLedgerSummary(), lambda summary: not summary.sessions)
     context.result.ledger = await check_cluster(context, context.cluster)
+    await audit_cluster(context, context.cluster)
     await context.run_command("resume", context.cluster.path)
 
 
@@ -105,6 +106,7 @@ async def _run_load(context: Context, load_index: int) -> None:
         await context.wait_until_healthy()
     else:  # A cluster with a slow server is not healthy, but can be measured.
         await context.wait_for_response(GetAggregationState(), lambda state: state.model)
+    logger.info("opening sessions")
     async with (
         start_workers(TrainerWorker, configs, None) as trainers,
         start_workers(JoinerWorker, joiner_configs, None) as joiners,
@@ -116,6 +118,14 @@ async def _run_load(context: Context, load_index: int) -> None:
                 calls = (worker.call_method(method, *arguments) for worker in trainers + joiners)
                 for log in filter(None, await asyncio.gather(*calls)):
                     log.move_entries(context.result.load)
+
+        # With fewer running tasks, the ledger would ask for denser samples, which a real run does not send.
+        passive_count = plan.member_count - plan.trainer_count
+        await context.wait_for_response(
+            GetLedgerSummary(), lambda summary: len(summary.sessions) >= passive_count
+        )
+        logger.info("starting the load")
+        await call_workers(LoadWorker.start_load)
 
         async def apply_phase(phase: Phase) -> None:
             await call_workers(LoadWorker.apply_phase, phase)

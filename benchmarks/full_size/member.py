@@ -1,7 +1,9 @@
 """One training member: a production client whose trainer waits instead of computing."""
 
+import array
 import asyncio
 import dataclasses
+import logging
 import shutil
 import tempfile
 import time
@@ -33,9 +35,13 @@ from bodega.protocol.stores.buffers import BlobData
 from bodega.protocol.tensors import read_update_header
 from bodega.protocol.topology import Topology
 from bodega.runtime.environment import Runtime
+from bodega.runtime.memory_limit import read_memory_limit
 from bodega.transport.tls import bind_to_run, create_runtime
 
+logger = logging.getLogger(__name__)
+
 SHARED_FRACTION = 1 / 3
+_PRELOADED_FRACTION = 0.2  # With a preloaded index, this part of a corpus is done at the start.
 _BATCHES_PER_TASK = 4
 _MIN_TASK_COUNT = 3
 _CHUNK_RECORD_COUNT = 2**20
@@ -46,7 +52,9 @@ def plan_corpus(plan: Plan, number: int) -> CorpusSpec:
     task_count = max(_MIN_TASK_COUNT, plan.corpus_task_count * min(1.0, number / plan.trainer_count))
     records_per_task = plan.model_options.records_per_task
     pool_size = plan.member_count * plan.corpus_task_count * records_per_task
-    return CorpusSpec(round(task_count * records_per_task), pool_size, SHARED_FRACTION, seed=0)
+    fraction = _PRELOADED_FRACTION if plan.preload_count else 0.0
+    record_count = round(task_count * records_per_task)
+    return CorpusSpec(record_count, pool_size, SHARED_FRACTION - fraction, 0, plan.preload_count, fraction)
 
 
 class _ChunkedCorpus(TaggedCorpus):
@@ -74,6 +82,7 @@ class Member:
     ) -> None:
         self.number, self.record_count = number, corpus.record_count
         self.has_anchor = False  # If so, a stand-in's first download is like its later ones.
+        self.has_vanished = self.has_failed = False
         self.has_left_slot = asyncio.Event()  # It has no full task left, or has ended.
         self._plan, self._model, self._load_log = environment.plan, environment.model, environment.log
         self._credentials = credentials
@@ -96,7 +105,7 @@ class Member:
             link = sorted(gateways.links, key=lambda link: link.name)[slot % len(gateways.links)]
             gateways.links.remove(link)
             gateways.links.insert(0, link)
-            gateways._first_link, self._gateways = link, gateways
+            gateways._first_link = link
             return router
 
         runtime = create_runtime(bind_to_run(self._credentials))
@@ -110,7 +119,8 @@ class Member:
             create_router=create_router,
         )
 
-    def create_text_client(self) -> None:
+    def create_text_client(self, downloader: StandInDownloader | None) -> None:
+        self._downloader = downloader
         path, shard_count = self._directory / "corpus.jsonl", self._credentials.manifest.shard_count
         write_text_corpus(path, draw_record_ids(self.number, self._log.corpus, shard_count))
         self.client = AsyncClient(self._credentials, [path], self._directory / "state")
@@ -125,6 +135,8 @@ class Member:
                 async for task in self.client.iter_tasks(self._plan.model_options.records_per_task):
                     await self._run_task(task, schedule)
         except Exception as error:
+            self.has_failed = True
+            logger.exception("member %d has failed", self.number)
             self._load_log.errors.append(f"member {self.number}: {error!r}")
         finally:
             self.has_left_slot.set()
@@ -135,7 +147,8 @@ class Member:
         router, anchors = models._router, models._anchors
         if not self._link:
             router.runtime.observe_update = self._record_encoding
-            return
+            if not self._downloader:
+                return
         if self._plan.trainer_count < self._plan.member_count:
             anchors = LaggingAnchorCache(router, models._directory)
         models._anchors = anchors
@@ -144,12 +157,14 @@ class Member:
             """Each task stands for that of another member, whose previous download is one round old."""
             start_time, node = time.time(), self._get_gateway_node()
             is_first = not (self._task_count or self.has_anchor)
-            if self._downloader and version.anchor:
+            if self._downloader:
                 model = await self._downloader.fetch_version(router, version, is_first)
             else:
                 model = await fetch_version(
                     router, models._directory, version, None, False, anchors, models._files
                 )
+                if 2 * model.byte_count > read_memory_limit():  # Its submission still decodes every value.
+                    model.create_arrays = lambda: {EXACT_TENSOR_NAME: model.tensors[EXACT_TENSOR_NAME]}
             kind = WaitKind.FIRST_DOWNLOAD if is_first else WaitKind.DOWNLOAD
             self._load_log.add_wait(kind, start_time, time.time() - start_time, node)
             return model
@@ -172,7 +187,7 @@ class Member:
         await self._load_model(task)
         self._record_wait(WaitKind.MODEL)
         record_ids = await self._train_task(task, schedule)
-        self._log.record_ids[task.update_id] = np.array(record_ids, np.uint64).tobytes()
+        self._log.record_ids[task.update_id] = record_ids.tobytes()
         result = await task.submit(self._model.get_delta(task.update_id))
         self._record_wait(WaitKind.SUBMISSION)
         if self._upload_start:
@@ -194,22 +209,22 @@ class Member:
         if weights := await task.load_model():  # A stand-in gets none.
             self._load_log.loaded_models.append((task.model_version, weights[EXACT_TENSOR_NAME].tobytes()))
 
-    async def _train_task(self, task: AsyncTask, schedule: TaskSchedule) -> list[int]:
+    async def _train_task(self, task: AsyncTask, schedule: TaskSchedule) -> array.array:
         """A member that has left its slot to a successor trains its last records at once."""
         record_count, clock = self._plan.model_options.records_per_task, schedule.clock
         start_position = clock.get_position()
         duration = 0.0 if self.has_left_slot.is_set() else schedule.take_due_position() - start_position
-        record_ids: list[int] = []
+        record_ids = array.array("Q")
         async for batch in task.iter_batches(-(-record_count // _BATCHES_PER_TASK)):
             self._record_wait(WaitKind.RECORDS)
-            record_ids += map(int, batch.texts)
+            record_ids.extend(map(int, batch.texts))
             await clock.wait_until(start_position + duration * len(record_ids) / record_count)
             self._ready_time = time.time()
         self._record_wait(WaitKind.RECORDS)
         return record_ids
 
     def _get_gateway_node(self) -> str:
-        return self._gateways.current.process.node
+        return self.client._get_engine().models._router.gateways.current.process.node
 
     def _record_upload_start(self, digest: bytes, update: BlobData) -> None:
         self._upload_start = self._upload_start or (time.time(), self._get_gateway_node())

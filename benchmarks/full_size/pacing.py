@@ -37,7 +37,7 @@ class TaskSchedule:
     def __init__(self, clock: CycleClock, speed: float) -> None:
         self.clock = clock
         self._interval = 1 / speed
-        self._due_position = clock.get_position()
+        self._due_position = clock.get_position() - self._interval  # The first task is due at once.
 
     def take_due_position(self) -> float:
         elapsed_count = math.floor((self.clock.get_position() - self._due_position) / self._interval)

@@ -2,17 +2,21 @@
 
 import subprocess
 from pathlib import Path
+from typing import Any
 from unittest import mock
 
 import msgspec
 from safetensors.numpy import save_file
 
+from bodega.aggregation.initial_model import list_share_indexes
 from bodega.bench.model import scale_third_copy_delay
 from bodega.bench.model_deltas import StandInModel
 from bodega.bench.options import ModelOptions
-from bodega.client.models.model_files import write_model_file
+from bodega.bench.preload import preload_node
 from bodega.cluster import initialize
 from bodega.cluster.directory import ClusterDirectory
+from bodega.cluster.planning import initial_model
+from bodega.cluster.planning.initial_copies import write_share
 from bodega.cluster.planning.machines import (
     LOOPBACK_HOST,
     SERVER_ROLES,
@@ -21,10 +25,9 @@ from bodega.cluster.planning.machines import (
     assign_consecutive_ports,
 )
 from bodega.cluster.planning.ports import reserve_port_range
-from bodega.protocol.tensors import view_file
+from bodega.protocol.model.slices import ModelLayout
 from bodega.protocol.topology import ProcessRole
 from bodega.runtime.config_file import create_config_file
-from bodega.transport.service import INITIAL_MODEL_FILE_NAME
 
 TARGET_PARAMETERS_PER_SECOND = 4000 * 168e6 / 600
 SITES = ("a", "b", "c")
@@ -47,6 +50,10 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     previous_python: str | None
     phases: list[Phase]
     parameter_count: int
+    task_record_count: int
+    preload_count: int
+    settings: dict[str, dict[str, Any]]
+    audit_seconds: float
     load_fraction: float
     previous_load_fraction: float
     member_count: int
@@ -74,7 +81,11 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def model_options(self) -> ModelOptions:
-        return ModelOptions(self.parameter_count)
+        return ModelOptions(self.parameter_count, task_record_count=self.task_record_count)
+
+    @property
+    def shard_count(self) -> int:
+        return len(self.server_hosts) * self.registry_process_count
 
     def create_model(self) -> StandInModel:
         return StandInModel(self.parameter_count, self.model_options.get_tensor_count(), seed=0)
@@ -120,16 +131,20 @@ class RunDirectory:
         self.plan = msgspec.json.decode((path / "plan.json").read_bytes(), type=Plan)
         self.cluster = ClusterDirectory(path / "cluster")
 
-    def write_missing_models(self, nodes: list[str]) -> None:
-        """Give the aggregators on `nodes` the initial model, which `prepare_run` leaves out."""
-        servers = {part.name for part in self.plan.list_machines() if ProcessRole.AGGREGATOR in part.roles}
-        paths = [
-            self.cluster.get_node_directory(node) / INITIAL_MODEL_FILE_NAME for node in servers & {*nodes}
-        ]
-        if missing_paths := [path for path in paths if not path.exists()]:
-            data = view_file(self.plan.create_model().create_initial_weights())
-            for path in missing_paths:
-                write_model_file(path, data)
+    async def fill_servers(self, nodes: list[str]) -> None:
+        """Write the shares of the initial model and the preloaded tags, which `prepare_run` leaves out."""
+        servers = [part.name for part in self.plan.list_machines() if ProcessRole.AGGREGATOR in part.roles]
+        if self.plan.is_rehearsal or not (local_servers := [node for node in nodes if node in servers]):
+            return
+        cluster_plan = self.cluster.read_config().plan
+        layout, digest = ModelLayout(cluster_plan.model_schema), cluster_plan.manifest.initial_model_digest
+        weights = self.plan.create_model().create_initial_weights()
+        for node in local_servers:
+            directory = self.cluster.get_node_directory(node)
+            indexes = list_share_indexes(len(layout.slices), sorted(servers), node)
+            write_share(directory, digest, layout, weights, indexes)
+            if self.plan.preload_count:
+                await preload_node(directory, self.plan.preload_count, self.plan.preload_count)
 
 
 def prepare_run(path: Path, plan: Plan) -> RunDirectory:
@@ -141,22 +156,33 @@ def prepare_run(path: Path, plan: Plan) -> RunDirectory:
     if machines[0].host == LOOPBACK_HOST:
         first_port = reserve_port_range(sum(machine.count_ports() for machine in machines))
     delay_seconds = scale_third_copy_delay(plan.compute_task_seconds(plan.load_fraction))
-    settings = {"store": {"third_copy_delay_seconds": delay_seconds}}
+    settings = initialize.merge_settings(
+        {"store": {"third_copy_delay_seconds": delay_seconds}}, plan.settings
+    )
     machines = assign_consecutive_ports(machines, first_port)
-    save_file(plan.create_model().create_initial_weights(), model_path := path / "model.safetensors")
+    weights, model_path = plan.create_model().create_initial_weights(), path / "model.safetensors"
     if plan.is_rehearsal:
+        save_file(weights, model_path)
         create_config_file(path / "machines.toml", MachinesFile(machines, settings))
         command = [plan.previous_python, "-P", "-m", "bodega", "init", path / "cluster"]
         command += ["--machines", path / "machines.toml", "--model", model_path]
         # The operator later enables the features that replace these encodings.
         command += ["--upload-encoding=int4", "--download-encoding=bf16"]
         subprocess.run([*command, f"--lease-seconds={plan.lease_seconds}"], check=True)
+        model_path.unlink()
     else:
         options = initialize.ClusterOptions(
-            lease_seconds=plan.lease_seconds, model_path=model_path, settings=settings, machines=machines
+            shard_count=plan.shard_count,
+            lease_seconds=plan.lease_seconds,
+            progress_timeout_seconds=plan.timeout_seconds,  # The passive members' tasks never progress.
+            model_path=model_path,
+            settings=settings,
+            machines=machines,
         )
-        # Each server generates its copy of the model, so that the directory is small enough to distribute.
-        with mock.patch.object(initialize, "write_model_file"):
+        # Each server generates its share of the model, so no disk needs room for the whole.
+        with (
+            mock.patch.object(initial_model, "_read_model", return_value=(weights, {})),
+            mock.patch.object(initialize, "write_model_file"),
+        ):
             initialize.initialize_cluster(path / "cluster", options)
-    model_path.unlink()
     return RunDirectory(path)

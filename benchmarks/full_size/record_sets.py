@@ -7,7 +7,7 @@ import numpy as np
 
 from bodega.bench.crowd_clients import CrowdLog
 from bodega.bench.crowd_corpus import CorpusSpec, draw_record_ids
-from bodega.bench.workload import IdArray
+from bodega.bench.workload import FIRST_PRELOADED_ID, IdArray
 
 
 class MemberRecords(msgspec.Struct):
@@ -51,7 +51,7 @@ def unpack_log(records: MemberRecords, shard_count: int) -> CrowdLog:
 def count_unexplained_skips(records: MemberRecords, sorted_trained_ids: IdArray, shard_count: int) -> int:
     """Return how many more records a member has settled than anyone has trained. It need not be complete."""
     ids = np.sort(draw_record_ids(records.number, records.corpus, shard_count))
-    is_explained = find_ids(sorted_trained_ids, ids)
+    is_explained = find_ids(sorted_trained_ids, ids) | (ids >= FIRST_PRELOADED_ID)
     is_explained[1:] |= ids[1:] == ids[:-1]  # A client skips its own duplicates.
     return max(0, records.settled_count - int(np.count_nonzero(is_explained)))
 

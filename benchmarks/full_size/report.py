@@ -33,7 +33,7 @@ def summarize_run(results: list[MachineResult]) -> dict[str, Any]:
             f"{len(plan.server_hosts)} servers and {plan.member_count:,} members, for which "
             f"{plan.trainer_count:,} train and {plan.production_trainer_count:,} decode; "
             f"{plan.parameter_count:,} parameters; tasks of {plan.model_options.records_per_task:,} records; "
-            "the index starts empty"
+            f"the index starts with {plan.preload_count:,} tags"
         ),
         "accepted_update_count": sum(len(load.tasks) for load in loads),
         "accepted_record_count": sum(task.record_count for load in loads for task in load.tasks),

@@ -4,7 +4,7 @@ import asyncio
 
 import numpy as np
 
-from benchmarks.full_size.checks import check_cluster
+from benchmarks.full_size.checks import audit_cluster, check_cluster
 from benchmarks.full_size.context import Context
 from benchmarks.full_size.load import FIRST_JOINER_NUMBER
 from benchmarks.full_size.member import Member, MemberEnvironment, plan_corpus
@@ -55,6 +55,7 @@ async def restore_backup(context: Context) -> None:
         expected_ids = [update.update_id for update in result.ledger.updates[:update_count]]
         expected_ids += await _train_new_records(context, credentials)
         ledger = await check_cluster(context, restored, "restored_")
+        await audit_cluster(context, restored)
     finally:
         await asyncio.to_thread(stop_cluster, restored)
     result.violations["restored_updates_differ"] = int(

@@ -6,55 +6,53 @@ it has memory and cores to decode models for, and the servers do the same work.
 
 import asyncio
 import contextlib
-import copy
 import itertools
+import logging
+import mmap
+import tempfile
 from collections.abc import Iterator
-from pathlib import Path
 
 from bodega.client.models.model import Model
-from bodega.client.models.model_copy import fetch_version
 from bodega.protocol.blobs import BlobKind
 from bodega.protocol.errors import NotFoundError
 from bodega.protocol.ledger_messages import GetModelVersion, ModelVersion
 from bodega.protocol.model.anchors import StoredSlice
+from bodega.protocol.model.encodings import is_encoded
+from bodega.protocol.run.manifest import Encoding, TensorSpec
+from bodega.protocol.tensors import count_tensor_bytes, encode_header
 from bodega.transport.blobs import ByteRange, copy_verified_blob
 from bodega.transport.router import Router
 from bodega.transport.version_reader import VersionReader
+
+logger = logging.getLogger(__name__)
 
 _ANCHOR_BYTES_PER_STEP_BYTE = 8  # An anchor has 16 bits per value, and a step 2.
 _RETRY_SECONDS = 0.5
 
 
 class StandInDownloader:
-    """The stand-ins of one process share the values of the first version that one of them downloads."""
+    """Its models are views of one sparse file of zeros, which takes neither memory nor disk space."""
 
-    def __init__(self, directory: Path) -> None:
-        self._directory = directory
-        self._lock = asyncio.Lock()
-        self._model: Model | None = None
+    def __init__(self, schema: dict[str, TensorSpec]) -> None:
+        with tempfile.TemporaryFile(buffering=0) as file:
+            file.truncate(file.write(encode_header(schema)) + count_tensor_bytes(schema))
+            self._data = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
 
     async def fetch_version(self, router: Router, version: ModelVersion, is_new_member: bool) -> Model:
-        async with self._lock:
-            if self._model is None:
-                model = await fetch_version(router, self._directory, version)
-                self._model = await asyncio.to_thread(_create_shared_model, version, model)
         while True:
             try:
                 await _read_version(router, version, is_new_member)
                 break
             except NotFoundError:  # The stores have deleted it, because a newer version is published.
+                logger.warning("the download of version %d starts again", version.version)
                 await asyncio.sleep(_RETRY_SECONDS)
                 version = await router.call_leader(GetModelVersion())
-        model = copy.copy(self._model)
-        model.version, model.last_update_number = version.version, version.last_update_number
+        model = Model(version, self._data)
+        model.create_arrays = dict  # A stand-in's `load_model` returns no tensors.
+        model.quantizable_schema = {  # The property would read all values.
+            name: spec for name, spec in model.schema.items() if is_encoded(spec, Encoding.ROTATED2)
+        }
         return model
-
-
-def _create_shared_model(version: ModelVersion, downloaded: Model) -> Model:
-    model = Model(version, downloaded.data)
-    model.create_arrays = dict  # A stand-in's `load_model` returns no tensors.
-    _ = model.quantizable_schema  # The copies share this cached property.
-    return model
 
 
 async def _read_version(router: Router, version: ModelVersion, is_new_member: bool) -> None:

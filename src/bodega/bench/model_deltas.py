@@ -3,6 +3,9 @@
 Every delta is a window of one sequence of normal random numbers. Windows at different offsets are almost
 orthogonal, so the model's correlation with each gives the coefficient with which that update entered it,
 even after a lossy encoding. A small tensor, which travels exactly, is checked value by value.
+
+The tensors of a larger model than _MAX_DISTINCT_VALUE_COUNT are overlapping views of a shorter sequence, so
+its memory does not grow with its size. Only model_replay.py can check them.
 """
 
 import itertools
@@ -18,6 +21,8 @@ from bodega.protocol.tensors import Tensors
 from bodega.simulation.history.mean_model import replay_mean
 
 _OFFSET_COUNT = 2**14
+_MAX_DISTINCT_VALUE_COUNT = 2**28
+_PERIOD_DIVISOR = 17  # Of that count. The period must be no multiple of a block or a slice.
 _DELTA_SCALE = 1e-3
 _WEIGHT_SCALE = 0.02
 EXACT_TENSOR_NAME = "exact"
@@ -30,12 +35,15 @@ _TOLERATED_BIAS = 0.02
 class StandInModel:
     def __init__(self, parameter_count: int, tensor_count: int, seed: int) -> None:
         bounds = [parameter_count * index // tensor_count for index in range(tensor_count + 1)]
+        self.has_distinct_values = parameter_count <= _MAX_DISTINCT_VALUE_COUNT
+        period = _MAX_DISTINCT_VALUE_COUNT // (1 if self.has_distinct_values else _PERIOD_DIVISOR)
         self._ranges = {
-            f"weights.{index:06}": slice(*pair) for index, pair in enumerate(itertools.pairwise(bounds))
+            f"weights.{index:06}": slice(start % period, start % period + stop - start)
+            for index, (start, stop) in enumerate(itertools.pairwise(bounds))
         }
-        self._parameter_count = parameter_count
+        self._value_count = max(indexes.stop for indexes in self._ranges.values())
         self._sequence = np.random.default_rng(seed).standard_normal(
-            parameter_count + _OFFSET_COUNT + _EXACT_ELEMENT_COUNT, np.float32
+            self._value_count + _OFFSET_COUNT + _EXACT_ELEMENT_COUNT, np.float32
         )
         self._sequence *= _DELTA_SCALE
 
@@ -58,6 +66,7 @@ class StandInModel:
         """Compare `weights` with a replay of `updates`. The exact tensor counts as one block.
 
         With a `max_divisor` of their samples above 1, finding a single update needs model_replay.py too.
+        The model must have distinct values.
         """
         wrong_count = int(not self.is_exact_tensor_correct(weights[EXACT_TENSOR_NAME], updates, versions))
         unit_vectors = (np.eye(1, _OFFSET_COUNT, _compute_offset(update.update_id))[0] for update in updates)
@@ -80,7 +89,7 @@ class StandInModel:
         return np.allclose(values, expected_values, 1e-9, 1e-15)
 
     def _compute_initial_values(self) -> npt.NDArray[np.float32]:
-        return self._sequence[: self._parameter_count][::-1] * np.float32(_WEIGHT_SCALE / _DELTA_SCALE)
+        return self._sequence[: self._value_count][::-1] * np.float32(_WEIGHT_SCALE / _DELTA_SCALE)
 
     def _get_exact_delta(self, update_id: str) -> npt.NDArray[np.float64]:
         return self._sequence[_compute_offset(update_id) :][:_EXACT_ELEMENT_COUNT].astype(np.float64)

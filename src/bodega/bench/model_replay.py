@@ -30,7 +30,8 @@ from bodega.protocol.tensors import Tensors, describe_tensors
 from bodega.simulation.history.mean_model import replay_mean
 
 _MAX_REPLAYED_VALUE_COUNT = 2**31  # Over all updates, unless that leaves a slice less than the next.
-_MIN_SLICE_VALUE_COUNT = 4 * max(SAMPLE_DIVISORS) * ROTATED_BLOCK_ELEMENTS  # Every update has blocks in them.
+# A range of this size contains a whole group, so every update has a block in it.
+_MIN_SLICE_VALUE_COUNT = 2 * max(SAMPLE_DIVISORS) * ROTATED_BLOCK_ELEMENTS
 _ROUNDING_ERROR = 2.0**-22  # Relative to the weights, per root of the number of versions.
 _MAX_MOMENTUM_GAIN = 10  # A momentum of 0.9 adds a round's rounding error again in each later round.
 
@@ -46,14 +47,17 @@ class WeightWindow(NamedTuple):
     data: bytes  # F32 values.
 
 
-def select_windows(weights: Tensors, update_count: int) -> list[WeightWindow]:
-    """Return the parts of each slice of `weights` that a replay of `update_count` updates can check."""
-    slices = ModelLayout(describe_tensors(weights)).slices
+def select_ranges(layout: ModelLayout, update_count: int) -> list[tuple[int, TensorRange]]:
+    """Return the parts of each slice that a replay of `update_count` updates can check, with its index."""
+    slices = layout.slices
     value_count = max(_MIN_SLICE_VALUE_COUNT, _MAX_REPLAYED_VALUE_COUNT // (update_count * len(slices)))
+    return [(index, part) for index, parts in enumerate(slices) for part in _iter_windows(parts, value_count)]
+
+
+def select_windows(weights: Tensors, update_count: int) -> list[WeightWindow]:
     return [
         WeightWindow(index, part, weights[part.name][part.start : part.stop].tobytes())
-        for index, parts in enumerate(slices)
-        for part in _iter_windows(parts, value_count)
+        for index, part in select_ranges(ModelLayout(describe_tensors(weights)), update_count)
     ]
 
 

@@ -9,6 +9,7 @@ from bodega.protocol.errors import InputError
 from bodega.protocol.run.manifest import Aggregation
 
 _MAX_WORKER_COUNT = 6
+_MAX_DEFAULT_TENSOR_COUNT = 300  # As many as a transformer of 8 billion parameters has.
 _RECORDS_PER_PARAMETER = 15_000 / 168e6  # Of a task at the target size.
 
 
@@ -16,7 +17,7 @@ class ModelOptions(msgspec.Struct, frozen=True):
     """Of the model scenario."""
 
     parameter_count: int = 12_000_000
-    tensor_count: int | None = None  # Default: one per million parameters.
+    tensor_count: int | None = None  # Default: one per million parameters, up to a limit.
     active_member_count: int = 64  # The other sessions only keep a task open.
     task_seconds: float = 0.25  # Of the median member.
     link_megabits: tuple[float, float] | None = None  # Each member's upload and download per second.
@@ -30,7 +31,7 @@ class ModelOptions(msgspec.Struct, frozen=True):
         return self.task_record_count or default_count
 
     def get_tensor_count(self) -> int:
-        return self.tensor_count or max(1, self.parameter_count // 10**6)
+        return self.tensor_count or min(max(1, self.parameter_count // 10**6), _MAX_DEFAULT_TENSOR_COUNT)
 
 
 class OutageOptions(msgspec.Struct, frozen=True):

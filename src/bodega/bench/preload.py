@@ -19,11 +19,13 @@ from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.initial_snapshot import SNAPSHOT_INDEX, compact_bootstrap_log
 from bodega.index.manifest import IndexSettings
 from bodega.node import layout
+from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import InputError
 from bodega.protocol.limits import MAX_MEMBER_COUNT
 from bodega.protocol.records.tags import TagArray
 from bodega.protocol.topology import format_shard_group
 from bodega.raft.storage import ReplicaDirectory
+from bodega.runtime.config_file import read_config_file
 from bodega.runtime.disk import Disk
 from bodega.runtime.paths import path_exists
 from bodega.shard.settings import ShardSettings
@@ -32,7 +34,7 @@ from bodega.shard.storage import ShardStorage
 logger = logging.getLogger(__name__)
 
 _LARGE_RUN_TAG_COUNT = IndexSettings().large_run_entry_count
-_UPDATE_NUMBER = 2**23  # Three bytes per value, as after 80 billion records.
+_UPDATE_NUMBER = 2**20  # Three bytes per value, as after 80 billion records. An audit needs one page for it.
 _MEMORY_BYTES_PER_TAG = 18  # While a run is written.
 _DISK_BYTES_PER_TAG = {False: 20, True: 30}  # Without and with `registrants`.
 _CHUNK_TAG_COUNT = 2**16  # Its temporary arrays stay in the CPU cache.
@@ -69,6 +71,23 @@ def _check_free_space(directory: Path, options: BenchOptions) -> None:
             f"--preload {options.preload_count} needs {required_bytes} bytes in {directory}, "
             f"but {free_bytes} are free"
         )
+
+
+async def preload_node(node_directory: Path, done_count: int, registered_count: int) -> None:
+    """Write the replicas of one node. The counts are those of the whole cluster."""
+    config = read_config_file(layout.get_config_path(node_directory), NodeConfig)
+    topology, shard_count = config.topology, config.manifest.shard_count
+    replicas = {
+        shard: ReplicaDirectory(Disk(), layout.get_group_directory(node_directory, name, group))
+        for shard, group in enumerate(map(format_shard_group, range(shard_count)))
+        for name in topology.replicas[group]
+        if topology.processes[name].node == config.name
+    }
+    directories = {shard: replica.state_path for shard, replica in replicas.items()}
+    options = BenchOptions(preload_count=done_count)
+    await write_preloaded_shards(directories, options, shard_count, registered_count)
+    for shard, replica in replicas.items():
+        compact_bootstrap_log(replica, topology.replicas[format_shard_group(shard)])
 
 
 async def write_preloaded_shards(

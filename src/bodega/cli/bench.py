@@ -25,7 +25,7 @@ def _parse_cpus(context: click.Context, parameter: click.Parameter, text: str | 
     return None if text is None else parse_cpu_list(text)
 
 
-def _parse_settings(
+def parse_settings(
     context: click.Context, parameter: click.Parameter, lines: tuple[str, ...]
 ) -> dict[str, Any]:
     try:
@@ -91,7 +91,7 @@ def _parse_settings(
     "--set",
     "settings",
     multiple=True,
-    callback=_parse_settings,
+    callback=parse_settings,
     metavar="SECTION.KEY=VALUE",
     help="Override a server setting, or with the section `client` one of the contending clients.",
 )
