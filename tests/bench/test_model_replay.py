@@ -1,7 +1,7 @@
 import pytest
 
 from bodega.aggregation.folding import UpdateAccumulator
-from bodega.bench import model_replay
+from bodega.bench import model_deltas, model_replay
 from bodega.bench.model_deltas import EXACT_TENSOR_NAME, StandInModel
 from bodega.codec.deltas import rotate_delta
 from bodega.codec.sampling import sample_blocks
@@ -82,3 +82,11 @@ def test_one_wrong_update_in_one_slice_is_found(folded_updates, slice_index):
     for name, start, stop in slices.ModelLayout(describe_tensors(weights)).slices[slice_index]:
         weights[name][start:stop] = wrong_weights[name][start:stop]
     assert count_wrong_slices(weights) == 1
+
+
+def test_a_model_whose_tensors_overlap_takes_less_memory_and_is_still_checked(monkeypatch):
+    monkeypatch.setattr(model_deltas, "_MAX_DISTINCT_VALUE_COUNT", 100_000)
+    monkeypatch.setitem(globals(), "MODEL", StandInModel(200_000, 8, seed=0))
+    assert len(MODEL._sequence) < 50_000
+    assert count_wrong_slices(fold_updates(UPDATES)) == 0
+    assert count_wrong_slices(fold_updates(UPDATES[:50] + UPDATES[51:])) >= 3

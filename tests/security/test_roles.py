@@ -36,7 +36,7 @@ def list_subclasses(base):
 
 def create_requests():
     """Return one request of each type, by name. A request of settings has a change."""
-    for module in pkgutil.iter_modules(protocol.__path__, "bodega.protocol."):
+    for module in pkgutil.walk_packages(protocol.__path__, "bodega.protocol."):
         importlib.import_module(module.name)
     requests = {}
     for request_type in list_subclasses(Request):

@@ -11,6 +11,7 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 from bodega.protocol.blobs import DIFFERENCE_KINDS, BlobKind, BlobLocation, ParsedBlobName, parse_blob_name
+from bodega.protocol.digests import BlobHasher
 from bodega.protocol.errors import (
     AccessDeniedError,
     BodegaError,
@@ -28,6 +29,7 @@ from bodega.protocol.stores.store_messages import (
     BlobChunk,
     BlobParts,
     BlobRange,
+    HashBlob,
     ReadBlobs,
     ReadChunk,
     ReadChunks,
@@ -84,6 +86,7 @@ class ReadServer:
             GetCacheKeys: self._get_cache_keys,
             ReadCacheObject: self._read_cache_object,
             ReadBlobs: self._read_blobs,
+            HashBlob: self._hash_blob,
         }
 
     async def run(self) -> None:
@@ -243,6 +246,16 @@ class ReadServer:
             raise AccessDeniedError(f"the token is not that of {request.blob_name}")
         read = ReadChunk(request.blob_name, request.digest, request.chunk_index * MAX_BLOB_CHUNK_BYTES)
         return encrypt_chunk(keys, request.chunk_index, await self._read_chunk(peer, read))
+
+    async def _hash_blob(self, peer: Peer, request: HashBlob) -> bytes:
+        """Each chunk restarts the caller's timeout, so that it need not depend on the blob's size."""
+        hasher, offset = BlobHasher(request.key[1]), 0
+        while True:
+            chunk = await self._read_chunk(peer, ReadChunk(*request.key, offset))
+            hasher.add_bytes(chunk.data)
+            if (offset := offset + len(chunk.data)) >= chunk.byte_count:
+                return hasher.compute_digest()
+            current_progress_reporter.get()()
 
     async def _read_blobs(self, _peer: Peer, request: ReadBlobs) -> list[bytes | None]:
         self._check_loaded()

@@ -29,12 +29,14 @@ from bodega.protocol.ledger_messages import (
     LedgerSummary,
     ListModelVersions,
     ModelVersion,
+    WatchControlState,
 )
 from bodega.protocol.process_messages import GetStateDigest, StateDigest
 from bodega.protocol.shard_messages import CountDoneTags
-from bodega.protocol.stores.store_messages import ReadChunk
+from bodega.protocol.stores.store_messages import HashBlob, ReadChunk
 from bodega.protocol.timeouts import POSITION_WAIT_SECONDS
 from bodega.protocol.topology import format_shard_group
+from bodega.protocol.versions import CLUSTER_VERSION_6
 from bodega.runtime.tasks import unwrap_exception_group
 from bodega.transport.router import CALL_TIMEOUT_SECONDS, Router
 
@@ -42,7 +44,7 @@ _CALL_TIMEOUT_SECONDS = 15.0
 _SCAN_TIMEOUT_SECONDS = 4 * 3600.0  # A scan reads a replica's whole index.
 _REPLAY_TIMEOUT_SECONDS = 600.0  # Reads from stores that are down are repeated for ever.
 _MAX_CONCURRENT_SCANS = 8
-_MAX_CONCURRENT_COPIES = 24
+_MIN_CONCURRENT_COPIES, _CONCURRENT_COPIES_PER_STORE = 24, 2
 _DIGEST_ATTEMPT_COUNT = 6
 _RATE_SAMPLE_SECONDS = 0.2
 _POLL_SECONDS = 0.2
@@ -268,13 +270,17 @@ class _Audit:
                         yield location
 
     async def _verify_copies(self, summary: LedgerSummary) -> None:
-        """Each copy is read one chunk at a time, so concurrent copies hide the round trips."""
+        """Each store hashes its own copies: together they have about 25 times a model's bytes."""
+        control = await self._router.call_leader(WatchControlState(-1), _CALL_TIMEOUT_SECONDS)
+        can_hash = control is not None and control.cluster_version >= CLUSTER_VERSION_6
+        compute_digest = self._fetch_blob_digest if can_hash else self._compute_blob_digest
         silent_stores: set[str] = set()
-        slots, findings = asyncio.Semaphore(_MAX_CONCURRENT_COPIES), []
+        slot_count = _CONCURRENT_COPIES_PER_STORE * len(self._router.topology.active_stores)
+        slots, findings = asyncio.Semaphore(max(_MIN_CONCURRENT_COPIES, slot_count)), []
 
         async def verify_copy(store: str, blob_name: str, digest: bytes) -> None:
             try:
-                if await self._compute_blob_digest(store, blob_name, digest) != digest:
+                if await compute_digest(store, blob_name, digest) != digest:
                     findings.append(f"{blob_name} on {store} does not match its digest")
             except NotFoundError:
                 pass  # The count of copies reports it. So do the repairs, if it was dropped as damaged.
@@ -317,7 +323,11 @@ class _Audit:
                     f"a store lacks its copy of the retained model version {retained.version}"
                 )
 
+    async def _fetch_blob_digest(self, store: str, blob_name: str, digest: bytes) -> bytes:
+        return await self._router.call_process(store, HashBlob((blob_name, digest)), _CALL_TIMEOUT_SECONDS)
+
     async def _compute_blob_digest(self, store: str, blob_name: str, digest: bytes) -> bytes:
+        """Before cluster version 6, a store may lack HashBlob."""
         hasher = BlobHasher(digest)
         offset = 0
         while True:

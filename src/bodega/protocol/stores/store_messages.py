@@ -89,6 +89,13 @@ class CheckBlob(Request[tuple[bool, bytes]]):
     key: BlobKey
 
 
+class HashBlob(Request[bytes]):
+    """Read the store's copy from its disk, and return its digest. From cluster version 6 on."""
+
+    roles = OPERATORS
+    key: BlobKey
+
+
 class FindBlobs(Request[list[bool]]):
     """Return for each key whether the store holds a durable copy."""
 
