@@ -1,17 +1,23 @@
 """A member decodes a large model on demand, from its anchor file and from pending steps."""
 
+import asyncio
+import collections
 import errno
+import functools
 import gc
 import os
 import shutil
+from pathlib import Path
 from unittest import mock
 
 import numpy as np
 import pytest
 
+from bodega.client import model_cache
 from bodega.client.models import anchor_file, anchor_slices, disk_space, model, model_copy, spool
 from bodega.client.models.anchor_cache import AnchorCache
 from bodega.codec.deltas import has_large_outliers
+from bodega.codec.differences import Difference
 from bodega.codec.rotation import sum_squares
 from bodega.protocol.errors import InputError
 from bodega.protocol.ledger_messages import EnableFeature
@@ -258,3 +264,94 @@ def test_the_square_sum_does_not_hide_a_large_outlier(value, is_expected):
     weights = np.full(2**15, 1e-4, np.float32)
     weights[300] = value
     assert has_large_outliers(weights, sum_squares(weights)) == has_large_outliers(weights) == is_expected
+
+
+@simulate_mean_run
+async def test_a_task_applies_each_step_twice_and_its_download_does_not(harness, tmp_path, monkeypatch):
+    """Once for the load, and once, during the training, for the anchor file."""
+    advance_range, byte_counts = Difference.advance_range, collections.Counter()
+
+    def count_bytes(step, anchor_part, *arguments):
+        if step._read_range.__class__ is functools.partial:  # Only a member's steps are in a spool.
+            byte_counts[phase] += len(anchor_part)
+        advance_range(step, anchor_part, *arguments)
+
+    monkeypatch.setattr(Difference, "advance_range", count_bytes)
+    monkeypatch.setattr(model, "_MAX_WINDOWED_BYTES", 0)
+    async with harness.create_client(create_texts(4), state_directory=tmp_path) as client:
+        async for task in client.iter_tasks(1):
+            phase = "download"
+            await task._state.fetch_model()
+            phase = "load"
+            await task.load_model()
+            phase = "training"
+            gc.collect()
+            await harness.train_task(task, step_seconds=300)
+            phase = "submission"
+            task.add_trained_tokens(128)
+            await task.submit(create_delta(0))
+    anchor_bytes = sum(part.byte_count for part in (await fetch_newest_version(harness)).anchor.slices)
+    assert byte_counts["download"] == 0
+    assert byte_counts["training"] == 3 * anchor_bytes
+    assert byte_counts["load"] == pytest.approx(3 * anchor_bytes, rel=0.01)
+
+
+@simulate_mean_run
+async def test_a_pending_step_with_a_wrong_result_is_not_stored(harness, tmp_path):
+    async with harness.create_client([]) as client:
+        anchors = AnchorCache(client._engine._router, tmp_path)
+        for _ in range(2):
+            await train_rounds(harness, 1)
+            running = await fetch_model(harness, client, anchors, tmp_path)
+        anchors._slices[0]._steps[0]._seed = bytes(8)
+        running_data = bytes(running.data)
+        await train_rounds(harness, 1)
+        harness.requests.clear()
+        newest = await fetch_model(harness, client, anchors, tmp_path)
+        assert count_reads(harness, client)["anchor"] == 1
+    assert_values(running, running_data)
+    assert_values(newest, (await download_model(harness, None))[0])
+
+
+@pytest.mark.parametrize("is_overlapped", [False, True])
+@simulate_mean_run
+async def test_a_disk_with_room_for_one_version_never_holds_two(harness, tmp_path, monkeypatch, is_overlapped):
+    def count_used_bytes():
+        gc.collect()
+        paths = [path for path in Path("/proc/self/fd").iterdir() if path.exists()]
+        return sum(path.stat().st_size for path in paths if os.readlink(path).startswith(f"{directory}/#"))
+
+    def add_bytes(self, data):
+        read_stored = original_add_bytes(self, data)
+        used_byte_counts.append(count_used_bytes())
+        return read_stored
+
+    def measure_usage(location):
+        if location != directory:
+            return shutil.disk_usage(location)
+        has_anchor = (directory / anchor_file.ANCHOR_FILE_NAME).exists()
+        return mock.Mock(free=total_bytes - has_anchor * anchor_bytes - count_used_bytes())
+
+    async def submit_task(task):
+        assert (await task.submit(create_delta(0))).accepted
+
+    (directory := tmp_path / "state").mkdir()
+    version, original_add_bytes, used_byte_counts = await fetch_newest_version(harness), spool.Spool.add_bytes, []
+    total_bytes = disk_space.count_required_bytes(version, directory)
+    anchor_bytes = sum(part.byte_count for part in version.anchor.slices)
+    monkeypatch.setattr(disk_space, "shutil", mock.Mock(disk_usage=measure_usage))
+    monkeypatch.setattr(spool.Spool, "add_bytes", add_bytes)
+    monkeypatch.setattr(model_cache, "MAX_CONCURRENT_SHARE", 1.0)
+    async with (
+        harness.create_client(create_texts(3), state_directory=directory) as client,
+        asyncio.TaskGroup() as submissions,
+    ):
+        client._engine.models.is_sequential = False
+        async for task in client.iter_tasks(1):
+            await task.load_model()
+            await train_rounds(harness, 1)
+            await harness.train_task(task, step_seconds=12)
+            task.add_trained_tokens(128)
+            submissions.create_task(submit_task(task)) if is_overlapped else await submit_task(task)
+        assert task.model_version >= 2
+    assert 0 < max(used_byte_counts) <= total_bytes - anchor_bytes

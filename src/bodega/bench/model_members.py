@@ -60,6 +60,7 @@ class Cycle(msgspec.Struct, array_like=True):
     training_seconds: float
     sent_byte_count: int
     received_byte_count: int
+    idle_received_byte_count: int = 0  # Of those, after the end of the training.
 
 
 class ModelLog(msgspec.Struct):
@@ -93,7 +94,7 @@ class _Trainer:
 
     async def run(self) -> None:
         worker, previous_totals, training_seconds = self._worker, None, 0.0
-        request_time = time.monotonic()
+        request_time, trained_received_count = time.monotonic(), 0
         async with self.client, asyncio.TaskGroup() as submissions:
             async for task in self.client.iter_tasks(self._options.model.records_per_task):
                 await task.load_model()
@@ -102,7 +103,11 @@ class _Trainer:
                 start_time, sent_count, received_count = totals = (time.monotonic(), *self.link.count_bytes())
                 if previous_totals and worker.measurement_started.is_set():
                     previous_time, previous_sent_count, previous_received_count = previous_totals
-                    byte_counts = sent_count - previous_sent_count, received_count - previous_received_count
+                    byte_counts = (
+                        sent_count - previous_sent_count,
+                        received_count - previous_received_count,
+                        received_count - trained_received_count,
+                    )
                     worker.log.cycles.append(
                         Cycle(start_time - previous_time, training_seconds, *byte_counts)
                     )
@@ -110,6 +115,7 @@ class _Trainer:
                     break
                 await self._train_task(task)
                 previous_totals, training_seconds = totals, time.monotonic() - start_time
+                _, trained_received_count = self.link.count_bytes()
                 delta = worker.model.get_delta(task.update_id)
                 if self._options.model.overlaps_uploads:
                     submissions.create_task(self._record_verdict(task.submit(delta)))
@@ -123,11 +129,14 @@ class _Trainer:
     async def _train_task(self, task: AsyncTask) -> None:
         record_count, start_time = self._options.model.records_per_task, time.monotonic()
         record_ids: list[int] = []
-        async for batch in task.iter_batches(max(1, record_count // _BATCHES_PER_TASK)):
+        batch_size, auto_mark = max(1, record_count // _BATCHES_PER_TASK), self._options.model.auto_mark
+        async for batch in task.iter_batches(batch_size, auto_mark=auto_mark):
             record_ids += map(int, batch.texts)
             await asyncio.sleep(
                 start_time + self._task_seconds * len(record_ids) / record_count - time.monotonic()
             )
+            if not auto_mark:
+                task.mark_trained(batch.task_indexes)
         self._worker.log.records.record_ids[task.update_id] = np.array(record_ids, np.uint64).tobytes()
 
     def _record_encoding(self, digest: bytes, update: BlobData) -> None:

@@ -22,6 +22,7 @@ class ModelOptions(msgspec.Struct, frozen=True):
     task_seconds: float = 0.25  # Of the median member.
     link_megabits: tuple[float, float] | None = None  # Each member's upload and download per second.
     overlaps_uploads: bool = False
+    auto_mark: bool = True  # False as with the PyTorch connector, whose tasks' ends are not predicted.
     round_count: float = 1.0  # The measurement lasts for at least this many updates per session.
     task_record_count: int | None = None  # Default: in proportion to `parameter_count`.
 

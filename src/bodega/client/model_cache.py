@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from bodega.client.models.anchor_cache import AnchorCache
-from bodega.client.models.disk_space import check_free_space
+from bodega.client.models.disk_space import check_free_space, has_room_for_download
 from bodega.client.models.file_pool import ModelFilePool
 from bodega.client.models.model import Model
 from bodega.client.models.model_copy import fetch_version, wait_for_base_version
@@ -49,6 +49,7 @@ class ModelCache:
         self.is_upload_overlapped = False  # The last task was submitted with `submit_in_background`.
         self.is_stopping = False  # Ends a wait for the aggregator.
         self.is_model_outdated = False  # That wait was ended, so no update may be based on `model`.
+        self._newest_version: ModelVersion | None = None  # Of the last download.
         self._router = router
         self._directory = directory
         self._anchors = AnchorCache(router, directory)
@@ -69,6 +70,12 @@ class ModelCache:
         self._has_prefetch_failed = False
         self._expected_time = math.inf  # Of the next `fetch_newest_model`, if a timer started the prefetch.
         self._expiry_time = -math.inf  # A task that starts later does not use the prefetch.
+
+    @property
+    def needs_verdicts(self) -> bool:
+        """Whether the next download waits for this client's submissions, each of which keeps a version."""
+        version = self._newest_version
+        return self.is_sequential or not (version is None or has_room_for_download(version, self._directory))
 
     async def fetch_newest_model(self) -> Model:
         """Return the newest version, as of the start of the prefetch if there was one.
@@ -194,7 +201,7 @@ class ModelCache:
     async def _prefetch_model(self, slack_seconds: float) -> None:
         self._has_prefetch_failed = False
         try:
-            await self._download_newest_model(slack_seconds)
+            await self._download_newest_model(slack_seconds, is_prefetch=True)
         except BodegaError:
             self._has_prefetch_failed = True  # The task's own download reports the error.
 
@@ -214,7 +221,7 @@ class ModelCache:
         self._is_model_reused = not prefetch.done()
         return None if self._has_prefetch_failed else self.model
 
-    async def _download_newest_model(self, slack_seconds: float = 0.0) -> Model:
+    async def _download_newest_model(self, slack_seconds: float = 0.0, is_prefetch: bool = False) -> Model:
         start_time = asyncio.get_running_loop().time()
         self._cancel_anchor_follower()  # It could otherwise advance the anchor past that of `version`.
         version = await wait_for_base_version(self._router, lambda: self.is_stopping, slack_seconds)
@@ -223,6 +230,11 @@ class ModelCache:
             raise NotFoundError("the client was stopped before the aggregator published the initial model")
         if self.model is None:
             check_free_space(version, self._directory)
+        elif self.model.version < version.version and not has_room_for_download(version, self._directory):
+            if is_prefetch:
+                raise InputError(f"the disk has no room for model version {version.version} during a task")
+            self.model = None  # This deletes its difference, and lets the anchor advance in place.
+        self._newest_version = version
         self.model = model = await self._fetch_version(version)
         download_seconds = asyncio.get_running_loop().time() - start_time
         self._min_download_seconds = min(download_seconds, self._download_seconds or math.inf)

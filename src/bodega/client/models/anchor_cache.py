@@ -18,6 +18,7 @@ import numpy as np
 from bodega.client.models.anchor_file import AnchorFile
 from bodega.client.models.anchor_slices import AnchorSlice, EncodedVersion, VersionSlice
 from bodega.client.models.buffer_pool import BufferPool
+from bodega.client.models.disk_space import has_room_for_download
 from bodega.client.models.spool import Spool, StoredReader
 from bodega.codec.differences import Difference
 from bodega.protocol.blobs import BlobKind
@@ -48,6 +49,7 @@ class SlicePlan(NamedTuple):
     steps: list[ByteRange] | None  # From the cached slice to it. None if no chain connects them.
     cached: AnchorSlice | None = None  # None if the cached slice is in a file that was not verified yet.
     sibling_path: Path | None = None  # Of that file. None for this client's own.
+    must_check: bool = False  # Read the cached slice even if nothing is written, to find any damage.
 
     def list_ranges(self) -> list[ByteRange]:
         return [self.whole] if self.steps is None else self.steps
@@ -86,6 +88,7 @@ class AnchorCache:
     async def follow_anchors(self) -> None:
         """Download each new anchor's step during a task, until that has cost as much as a whole anchor.
 
+        Each poll also writes the pending steps that the task's version has into the anchor file.
         The interval between polls converges to between a third and a half of a round.
         """
         loop, byte_count = asyncio.get_running_loop(), 0
@@ -95,6 +98,8 @@ class AnchorCache:
                 version = await self._router.call_leader(GetModelVersion())
                 if version is None or version.anchor is None:
                     return
+                if not has_room_for_download(version, self._directory):
+                    continue
                 start_time = loop.time()
                 new_byte_count, _ = await self._download_slices(version.anchor, [], is_in_memory=False)
                 if new_byte_count:
@@ -153,7 +158,13 @@ class AnchorCache:
 
         async with reader, self._lock:
             plans = await run_blocking(self._plan_slices, anchor, buffers[0], reader.record_progress)
-            plans = [plan for plan in plans if differences or plan.list_ranges()]
+            # The caller decodes a version in memory at once, and does not repeat its download.
+            must_check = is_in_memory or any(part.is_damaged for part in self._slices.values())
+            plans = [
+                plan._replace(must_check=must_check)
+                for plan in plans
+                if differences or plan.list_ranges() or (plan.cached and plan.cached.has_unused_position)
+            ]
             wholes = [plan.whole for plan in plans if plan.steps is None]
             if sum(whole.stop for whole in wholes) >= _MIN_DIRECT_BYTES:
                 reader.direct_keys = {whole.location.key for whole in wholes}
@@ -226,22 +237,26 @@ class AnchorCache:
     def _advance_slice(
         self, plan: SlicePlan, steps: list[memoryview], data: memoryview, spools: _Spools
     ) -> bool:
-        """Apply `steps` to the cached slice, in `data`. Return whether the result has the expected digest."""
-        # A write that fails may have torn the slice that a running task needs, so it then stays in memory.
-        store_bytes = functools.partial(self._store_slice, plan.file_offset, Spool(None, is_in_memory=True))
-        if cached := plan.cached:
-            is_read = cached.read_slice(data, None if self._file.has_write_failed else store_bytes)
+        """Apply or append `steps` to the cached slice, using `data`. Return False if it is not usable."""
+        cached, step_type, digest = plan.cached, self._get_step_type(plan), plan.whole.location.digest
+        # It is decided once, because a reader may be deleted at any time.
+        is_kept = cached is not None and (not steps or cached.can_append_steps(len(steps)))
+        if cached and is_kept and not self._file.has_write_failed:
+            # A write that fails may have torn the slice that a running task needs, so it then stays in memory.
+            fallback = Spool(None, is_in_memory=True)
+            store_bytes = functools.partial(self._store_slice, plan.file_offset, fallback)
+            if (plan.must_check or cached.has_unused_position) and not cached.compact_slice(data, store_bytes):
+                return False
         else:
-            is_read = self._file.read_slice(data, plan.file_offset, plan.sibling_path)
-        if not is_read:
-            return False
-        step_type = self._get_step_type(plan)
-        for step in steps:
-            step_type(step).advance_range(data, 0)
-        digest = plan.whole.location.digest
-        if (steps or not cached) and hash_blob(data) != digest:  # Otherwise its checksums have identified it.
-            return False
-        if cached and (not steps or cached.can_append_steps(len(steps))):
+            if cached:
+                is_read = cached.read_slice(data)
+            else:
+                is_read = self._file.read_slice(data, plan.file_offset, plan.sibling_path)
+            for step in steps if is_read else ():
+                step_type(step).advance_range(data, 0)
+            if not is_read or hash_blob(data) != digest:
+                return False
+        if cached and is_kept:
             cached.append_steps([step_type(step, spools.steps.add_bytes(step)) for step in steps], digest)
         else:
             self._replace_slice(plan, data, spools, is_in_file=not (steps or plan.sibling_path))

@@ -2,11 +2,11 @@
 
 No decoded copy is stored (journal/member-model-storage.md). A running task needs its version until it is
 submitted, so the anchor cannot advance in place meanwhile. Later steps are *pending*: they are kept beside
-the slice, and applied at each read, until no version needs the slice without them.
+the slice, and applied at each read, until no version needs the slice without them. Their result is verified
+when it replaces the stored slice, so that no error of the arithmetic outlasts a round.
 """
 
 import bisect
-import contextlib
 import errno
 import functools
 import itertools
@@ -22,11 +22,12 @@ from numpy.typing import NDArray
 from bodega.client.models.spool import StoredReader
 from bodega.codec.differences import Difference
 from bodega.codec.rotation import Selection, shift_selection
+from bodega.protocol.digests import BlobHasher
 
 SliceWriter: TypeAlias = Callable[[memoryview], StoredReader]  # Stores a copy, and returns its reader.
 
 _CHECKSUM_BYTES = 2**15  # The unit of a read.
-_CHECKSUMS_PER_PIECE = 32
+_CHECKSUMS_PER_PIECE = 16  # A piece stays in the L2 cache while it is checked, advanced and hashed.
 _MAX_PENDING_STEP_COUNT = 8  # They have the size of a second anchor, which is faster to read.
 
 
@@ -40,11 +41,12 @@ class AnchorSlice:
     def __init__(self, data: memoryview, digest: bytes, read_stored: StoredReader) -> None:
         """`read_stored` returns ranges of a copy of `data`, which has been verified against `digest`."""
         self.byte_count = len(data)
-        self.digest = digest  # At the last position.
+        self.is_damaged = False  # A read has failed.
         self.readers = weakref.WeakSet["VersionSlice"]()
         self._read_stored = read_stored
         self._checksums = _compute_checksums(data)
         self._stored_position = 0
+        self._digests = {0: digest}  # By position. A reader's position and the last one have an entry.
         self._steps: list[Difference] = []
         self._lock = threading.Lock()
 
@@ -52,14 +54,25 @@ class AnchorSlice:
     def last_position(self) -> int:
         return self._stored_position + len(self._steps)
 
+    @property
+    def digest(self) -> bytes:
+        """At the last position."""
+        return self._digests[self.last_position]
+
+    @property
+    def has_unused_position(self) -> bool:
+        """Whether `compact_slice` would store a later position."""
+        return self._find_first_used_position() > self._stored_position
+
     def can_append_steps(self, step_count: int) -> bool:
         """Without a reader, overwriting the slice is cheaper than keeping steps."""
-        return bool(self.readers) and len(self._steps) + step_count <= _MAX_PENDING_STEP_COUNT
+        pending_count = self.last_position - self._find_first_used_position()
+        return bool(self.readers) and pending_count + step_count <= _MAX_PENDING_STEP_COUNT
 
     def append_steps(self, steps: Sequence[Difference], digest: bytes) -> None:
         with self._lock:
             self._steps += steps
-            self.digest = digest
+            self._digests[self.last_position] = digest
 
     def read_range(
         self,
@@ -88,44 +101,58 @@ class AnchorSlice:
             for step in steps:
                 step.advance_range(data, start, selection)
         except OSError as error:
+            self.is_damaged = True
             raise DamagedSliceError(*error.args) from error
         return data
 
-    def read_slice(self, output: memoryview, store_bytes: SliceWriter | None) -> bool:
-        """Fill `output` with the slice at its last position. Return False if it is damaged.
+    def read_slice(self, output: memoryview) -> bool:
+        """Fill `output` with the slice at its last position. Return False if it is damaged."""
+        return self._copy_slice(self.last_position, output, lambda _: None)
 
-        If no version needs the stored position any more, `store_bytes` replaces it with the first that is.
+    def compact_slice(self, buffer: memoryview, store_bytes: SliceWriter) -> bool:
+        """Replace the stored position with the first that a version needs, or else only check it.
+
+        Return False if the slice is damaged, or its steps do not lead to the expected digest.
         """
-        position = self._find_first_used_position()
-        try:
-            self._copy_slice(position, output)
-            if store_bytes and position > self._stored_position:
-                self._store_slice(position, output, store_bytes)
-            for step in self._steps[position - self._stored_position :]:
-                step.advance_range(output, 0)
-        except OSError:
-            return False
-        return True
+        if (position := self._find_first_used_position()) == self._stored_position:
+            return self._copy_slice(position, buffer, lambda _: None)
+        hasher, checksums = BlobHasher(self._digests[position]), []
+
+        def hash_piece(piece: memoryview) -> None:
+            hasher.add_bytes(piece)
+            checksums.extend(_compute_checksums(piece))
+
+        is_read = self._copy_slice(position, buffer, hash_piece)
+        if is_valid := is_read and hasher.compute_digest() == self._digests[position]:
+            self._store_slice(position, buffer, checksums, store_bytes)
+        return is_valid
 
     def move_slice(self, store_bytes: SliceWriter) -> None:
         """Give the versions in use another copy, so that the present one may be overwritten."""
         position, data = self._find_first_used_position(), np.empty(self.byte_count, np.uint8).data
-        with contextlib.suppress(DamagedSliceError):  # The versions get the same error.
-            self._copy_slice(position, data)
-            self._store_slice(position, data, store_bytes)
+        if self._copy_slice(position, data, lambda _: None):  # Otherwise the versions get the same error.
+            self._store_slice(position, data, _compute_checksums(data), store_bytes)
 
-    def _copy_slice(self, position: int, output: memoryview) -> None:
+    def _copy_slice(
+        self, position: int, output: memoryview, consume_piece: Callable[[memoryview], None]
+    ) -> bool:
         piece_bytes = _CHECKSUMS_PER_PIECE * _CHECKSUM_BYTES
-        for start in range(0, self.byte_count, piece_bytes):
-            stop = min(start + piece_bytes, self.byte_count)
-            self.read_range(position, start, stop, output=output[start:stop])
+        try:
+            for start in range(0, self.byte_count, piece_bytes):
+                stop = min(start + piece_bytes, self.byte_count)
+                consume_piece(self.read_range(position, start, stop, output=output[start:stop]))
+        except DamagedSliceError:
+            return False
+        return True
 
-    def _store_slice(self, position: int, data: memoryview, store_bytes: SliceWriter) -> None:
-        checksums = _compute_checksums(data)
+    def _store_slice(
+        self, position: int, data: memoryview, checksums: list[int], store_bytes: SliceWriter
+    ) -> None:
         with self._lock:
             self._read_stored, self._checksums = store_bytes(data), checksums
             del self._steps[: position - self._stored_position]
             self._stored_position = position
+            self._digests = {key: digest for key, digest in self._digests.items() if key >= position}
 
     def _find_first_used_position(self) -> int:
         return min((reader.position for reader in self.readers), default=self.last_position)

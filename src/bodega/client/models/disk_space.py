@@ -20,7 +20,7 @@ _STAT_BLOCK_BYTES = 512
 def count_required_bytes(version: ModelVersion, directory: Path | None) -> int:
     """Return the free space that tasks need, beyond the anchor that `directory` may already have.
 
-    During a download, the running task's version and the next one each have a difference and a step.
+    That is one difference, and one step or one update. A download during a task needs as much again.
     """
     if (model_bytes := sum(part.byte_count for part in version.slices)) <= MAX_COPIED_BYTES:
         return 0
@@ -32,7 +32,17 @@ def count_required_bytes(version: ModelVersion, directory: Path | None) -> int:
         with contextlib.suppress(OSError):
             allocated_bytes = (directory / ANCHOR_FILE_NAME).stat().st_blocks * _STAT_BLOCK_BYTES
             anchor_bytes = max(0, anchor_bytes - allocated_bytes)
-    return anchor_bytes + 2 * (step_bytes + sum(part.byte_count for part in version.differences))
+    return anchor_bytes + step_bytes + sum(part.byte_count for part in version.differences)
+
+
+def has_room_for_download(version: ModelVersion, directory: Path | None) -> bool:
+    """Return whether the difference and a step of `version` fit beside those of the versions in use."""
+    try:
+        if version.anchor is not None:
+            check_free_space(version, directory)
+    except InputError:
+        return False
+    return True
 
 
 def check_free_space(version: ModelVersion, directory: Path | None) -> None:

@@ -152,7 +152,7 @@ class Engine(Lifecycle):
         return self._statements.distinct_record_count
 
     async def fetch_task_model(self) -> Model:
-        if self.models.is_sequential:
+        if self.models.needs_verdicts:
             await self.calls.wait_for_submissions()
         if (model := await self.calls.call_service(self.models.fetch_newest_model())) is None:
             self.models.is_model_outdated = True
