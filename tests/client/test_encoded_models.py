@@ -14,7 +14,15 @@ import numpy as np
 import pytest
 
 from bodega.client import model_cache
-from bodega.client.models import anchor_file, anchor_slices, disk_space, model, model_copy, spool
+from bodega.client.models import (
+    anchor_cache,
+    anchor_file,
+    anchor_slices,
+    disk_space,
+    model,
+    model_copy,
+    spool,
+)
 from bodega.client.models.anchor_cache import AnchorCache
 from bodega.codec.deltas import has_large_outliers
 from bodega.codec.differences import Difference
@@ -278,6 +286,7 @@ async def test_a_task_applies_each_step_twice_and_its_download_does_not(harness,
 
     monkeypatch.setattr(Difference, "advance_range", count_bytes)
     monkeypatch.setattr(model, "_MAX_WINDOWED_BYTES", 0)
+    monkeypatch.setattr(anchor_cache, "_POLL_GROWTH_FACTOR", 1)
     async with harness.create_client(create_texts(4), state_directory=tmp_path) as client:
         async for task in client.iter_tasks(1):
             phase = "download"
@@ -286,7 +295,7 @@ async def test_a_task_applies_each_step_twice_and_its_download_does_not(harness,
             await task.load_model()
             phase = "training"
             gc.collect()
-            await harness.train_task(task, step_seconds=300)
+            await harness.train_task(task, step_seconds=3)
             phase = "submission"
             task.add_trained_tokens(128)
             await task.submit(create_delta(0))
@@ -315,7 +324,9 @@ async def test_a_pending_step_with_a_wrong_result_is_not_stored(harness, tmp_pat
 
 @pytest.mark.parametrize("is_overlapped", [False, True])
 @simulate_mean_run
-async def test_a_disk_with_room_for_one_version_never_holds_two(harness, tmp_path, monkeypatch, is_overlapped):
+async def test_a_disk_with_room_for_one_version_never_holds_two(
+    harness, tmp_path, monkeypatch, is_overlapped
+):
     def count_used_bytes():
         gc.collect()
         paths = [path for path in Path("/proc/self/fd").iterdir() if path.exists()]
@@ -336,7 +347,11 @@ async def test_a_disk_with_room_for_one_version_never_holds_two(harness, tmp_pat
         assert (await task.submit(create_delta(0))).accepted
 
     (directory := tmp_path / "state").mkdir()
-    version, original_add_bytes, used_byte_counts = await fetch_newest_version(harness), spool.Spool.add_bytes, []
+    version, original_add_bytes, used_byte_counts = (
+        await fetch_newest_version(harness),
+        spool.Spool.add_bytes,
+        [],
+    )
     total_bytes = disk_space.count_required_bytes(version, directory)
     anchor_bytes = sum(part.byte_count for part in version.anchor.slices)
     monkeypatch.setattr(disk_space, "shutil", mock.Mock(disk_usage=measure_usage))

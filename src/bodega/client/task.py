@@ -3,6 +3,7 @@
 import asyncio
 import concurrent.futures
 import contextlib
+import functools
 import os
 import sys
 import traceback
@@ -17,7 +18,8 @@ from bodega.client.training.batch import (
     create_process_error,
 )
 from bodega.client.training.task_state import SubmitResult, TaskState
-from bodega.client.training.update_encoding import Delta
+from bodega.client.training.trainer_thread import TrainerThread
+from bodega.client.training.update_encoding import BlockEncoder, Delta
 from bodega.client.training.weight_change import SubmitArguments, create_weight_change
 from bodega.protocol.errors import InputError
 from bodega.protocol.tensors import Tensors
@@ -282,6 +284,20 @@ class Task(_BaseTask):
         )
         change = create_weight_change(self._state, arguments, may_change=False)
         return self._call_on_loop(self._state.submit(change))
+
+    def _submit_encoder(
+        self, delta: Delta, encode_blocks: BlockEncoder, buffer_values: Delta
+    ) -> SubmitResult:
+        """Like `submit`. This thread encodes the tensors that `delta` lacks, once the sample is known."""
+        if self._loop.is_closed() and (result := self._state.get_final_result()) is not None:
+            return result
+        thread = TrainerThread()
+        encode_blocks = functools.partial(thread.call_function, encode_blocks)
+        arguments = SubmitArguments(
+            delta, None, set(buffer_values), buffer_values, True, False, encode_blocks
+        )
+        submission = self._state.submit(create_weight_change(self._state, arguments, may_change=False))
+        return thread.wait_for_result(_start_on_loop(self._loop, self._state.records.owner_pid, submission))
 
     def submit_in_background(
         self,

@@ -242,10 +242,12 @@ class AnchorCache:
         # It is decided once, because a reader may be deleted at any time.
         is_kept = cached is not None and (not steps or cached.can_append_steps(len(steps)))
         if cached and is_kept and not self._file.has_write_failed:
-            # A write that fails may have torn the slice that a running task needs, so it then stays in memory.
+            # A failed write may have torn the slice that a running task needs, so it then stays in memory.
             fallback = Spool(None, is_in_memory=True)
             store_bytes = functools.partial(self._store_slice, plan.file_offset, fallback)
-            if (plan.must_check or cached.has_unused_position) and not cached.compact_slice(data, store_bytes):
+            if (plan.must_check or cached.has_unused_position) and not cached.compact_slice(
+                data, store_bytes
+            ):
                 return False
         else:
             if cached:

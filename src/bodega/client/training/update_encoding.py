@@ -1,7 +1,7 @@
 """Turns a trainer's delta into the bytes of an update."""
 
 import secrets
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
 from pathlib import Path
 from random import Random
 from types import MappingProxyType, NoneType
@@ -47,6 +47,7 @@ from bodega.protocol.tensors import (
 )
 
 Delta: TypeAlias = Mapping[str, npt.NDArray[Any]]
+BlockEncoder: TypeAlias = Callable[[bytes, Sampling], Tensors]  # Gets the rotation seed.
 
 _SEED_BYTES = 16
 _COMPARED_VALUE_COUNT = 4096  # Per tensor.
@@ -63,6 +64,7 @@ class WeightChange(NamedTuple):
     enabled_features: Collection[str] = ()  # The operator may have enabled some that the manifest lacks.
     weights: Delta = MappingProxyType({})  # The trained values of the rotated tensors that `delta` lacks.
     probe: bytes = b""  # See `probe_arrays`.
+    encode_blocks: BlockEncoder | None = None  # Returns the rotated tensors that `delta` lacks.
 
 
 def create_seed() -> bytes:
@@ -163,6 +165,7 @@ def encode_change(
             **delta,
             **rotate_tensors(delta, valid_bit_counts, seed, None, sampling, directory),
             **rotate_tensors(change.weights, weight_bit_counts, seed, model, sampling, directory),
+            **(change.encode_blocks(seed, sampling) if change.encode_blocks else {}),
         }
     update = view_update(delta, salt, (), seed, sampling)
     validate_update(model.schema, update)

@@ -15,6 +15,7 @@ from bodega.client.training.submitted_weights import SubmittedTensor
 from bodega.client.training.task_state import TaskState
 from bodega.client.training.tensor_rotation import iter_array_pieces
 from bodega.client.training.update_encoding import (
+    BlockEncoder,
     Delta,
     WeightChange,
     check_not_weights,
@@ -40,6 +41,7 @@ class SubmitArguments(NamedTuple):
     buffer_values: Delta | None
     allow_unchanged: bool
     allow_other_weights: bool = False
+    encode_blocks: BlockEncoder | None = None  # See WeightChange. It needs `allow_unchanged`.
 
 
 def get_rotated_bit_counts(state: TaskState, buffer_names: Collection[str] | None = None) -> dict[str, int]:
@@ -83,12 +85,14 @@ def _compute_weight_change(state: TaskState, arguments: SubmitArguments, may_cha
         delta = {}
     elif isinstance(delta, Mapping) and state.model:
         delta, seed = unwrap_rotated_deltas(delta, state.model.schema, bit_counts)
-    _check_covered_records(state, arguments, delta, rotated_weights, is_rotated=bool(seed))
+    is_rotated = bool(seed or arguments.encode_blocks)
+    _check_covered_records(state, arguments, delta, rotated_weights, is_rotated)
     is_mean = state.manifest.aggregation == Aggregation.MEAN
-    if is_mean and weights is None and not seed and state.model and state.records.trained_count:
+    if is_mean and weights is None and not is_rotated and state.model and state.records.trained_count:
         check_not_weights(delta, state.model, state.manifest)
     features = state.session.required_features
     change = WeightChange(delta, buffer_names, may_change, buffer_values, seed, features, rotated_weights)
+    change = change._replace(encode_blocks=arguments.encode_blocks)
     return (
         change._replace(probe=probe_arrays(change)) if bit_counts and state.records.trained_count else change
     )

@@ -10,9 +10,9 @@ import numpy as np
 import torch
 
 from bodega.client.models.model import DamagedModelError, Model, ModelTensor
-from bodega.client.models.spool import allocate_blocks
 from bodega.client.task import Task
 from bodega.client.training.checksums import has_checksum
+from bodega.client.training.rotated_delta import RotatedDelta
 from bodega.client.training.submitted_weights import SubmittedTensor
 from bodega.client.training.task_state import SubmitResult
 from bodega.client.training.update_encoding import check_declared_buffers, create_seed
@@ -31,7 +31,7 @@ from bodega.integrations.model.model_tensors import (
     view_as_tensor,
 )
 from bodega.integrations.model.task_account import get_account, get_records
-from bodega.integrations.model.tensor_deltas import encode_tensor, replace_with_difference
+from bodega.integrations.model.tensor_deltas import encode_tensors, replace_with_difference
 from bodega.integrations.parallel.distributed import AnyTask, Ranks, as_distributed_task
 from bodega.integrations.parallel.sharding import (
     are_replicas_equal,
@@ -43,7 +43,7 @@ from bodega.integrations.parallel.sharding import (
 from bodega.integrations.parallel.wrappers import check_rank_count
 from bodega.integrations.steps.step_losses import StepLosses
 from bodega.protocol.errors import InputError
-from bodega.protocol.model.rotated_blocks import ROTATED_DTYPES, count_rotated_blocks
+from bodega.protocol.model.sampled_blocks import UNSAMPLED
 from bodega.protocol.run.manifest import TensorSpec
 from bodega.protocol.tensors import DTYPE_NAMES, Tensors, describe_tensors
 
@@ -209,19 +209,31 @@ def submit_weights(
         base, records = fetch_base(task), get_records(task)
         tensors = _match_tensors(model, _describe_layout(base.schema))
         values = {name: convert_to_array(tensor) for name, tensor in tensors.items() if is_buffer(tensor)}
+        is_stepped = not records.steps.parameter_ids.isdisjoint(map(id, tensors.values()))
         delta: dict[str, Any] = {}
+        deferred_encoder = None
         if task._state.model_error is None:
             with task._state.catch_model_damage():
-                delta = _compute_delta(task, base, tensors, values, read_tensor)
+                bit_counts = get_rotated_bit_counts(task._state, values) if task.record_count else {}
+                delta = _compute_exact_delta(task, base, tensors, bit_counts, values, read_tensor)
+                encoder = functools.partial(
+                    encode_tensors, tensors, read_tensor, base, bit_counts, task._state.model_directory
+                )
+                if wait and is_stepped and bit_counts:
+                    deferred_encoder = encoder
+                else:  # The trainer goes on, or all blocks must show whether a weight has changed.
+                    for name, blocks in encoder(seed := create_seed(), UNSAMPLED).items():
+                        delta[name] = RotatedDelta(blocks, seed, tuple(tensors[name].shape))
         records.ignore_reloads()
         records.steps.weights.model_ids = set(map(id, tensors.values()))
-        is_stepped = not records.steps.parameter_ids.isdisjoint(records.steps.weights.model_ids)
         if records.steps.parameter_ids and not is_stepped and task.record_count:
             records.steps.weights.model_tensors = [
                 SubmittedTensor(convert_to_array(tensor), ModelTensor(base, name), is_delta=False)
                 for name, tensor in tensors.items()
                 if tensor.requires_grad and has_checksum(tensor)
             ]
+        if deferred_encoder:
+            return task._submit_encoder(delta, deferred_encoder, values)
         submit = task.submit if wait else task.submit_in_background
         result = submit(
             delta,
@@ -239,24 +251,17 @@ def submit_weights(
     )
 
 
-def _compute_delta(
-    task: Task, base: Model, tensors: NamedTensors, buffer_names: Collection[str], read_tensor: TensorReader
+def _compute_exact_delta(
+    task: Task,
+    base: Model,
+    tensors: NamedTensors,
+    rotated_names: Collection[str],
+    buffer_names: Collection[str],
+    read_tensor: TensorReader,
 ) -> dict[str, Any]:
-    bit_counts, seed = get_rotated_bit_counts(task._state, buffer_names), create_seed()
-    layout = {
-        name: (count_rotated_blocks(base.count_values(name)), ROTATED_DTYPES[bit_count])
-        for name, bit_count in bit_counts.items()
-    }
-    blocks = allocate_blocks(layout, task._state.model_directory) if task.record_count else {}
-    delta: dict[str, Any] = {}
-    for name, tensor in tensors.items():
-        if name in blocks:
-            delta[name] = encode_tensor(
-                name, read_tensor(tensor), ModelTensor(base, name), seed, blocks[name]
-            )
-        else:
-            delta[name] = np.array(base.tensors[name])
-            replace_with_difference(delta[name], read_tensor(tensor))
+    delta = {name: np.array(base.tensors[name]) for name in tensors if name not in rotated_names}
+    for name, values in delta.items():
+        replace_with_difference(values, read_tensor(tensors[name]))
     if not task.record_count:
         _check_unchanged(task, delta, buffer_names)
     return delta
