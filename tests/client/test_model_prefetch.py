@@ -237,3 +237,27 @@ async def test_slow_upload_does_not_discard_the_prefetched_model(harness, monkey
             # After a fast download, an upload counts as blocked until two have been as slow.
             assert wait_seconds < 0.1 or task_index < (3 if download_seconds == 1 else 1)
             await task.submit(harness.compute_delta([]))
+
+
+@pytest.mark.parametrize("auto_mark", [False, True])
+@simulate(node_count=1)
+async def test_slow_download_is_prefetched_although_long_tasks_vary(harness, monkeypatch, auto_mark):
+    """The third task takes 1 s longer than the second, which is under 3% of it."""
+    fetch_version, wait_seconds = model_cache.fetch_version, []
+
+    async def fetch_version_slowly(*arguments):
+        await asyncio.sleep(5.0)
+        return await fetch_version(*arguments)
+
+    monkeypatch.setattr(model_cache, "fetch_version", fetch_version_slowly)
+    monkeypatch.setattr(model_cache, "_MAX_TASK_DELAY_SECONDS", 0.1)
+    async with harness.create_client(create_texts(2)) as client:
+        tasks = client.iter_tasks(2)
+        for task_seconds in (40.0, 40.0, 41.0, 0.0):
+            task, start_time = await anext(tasks), harness.get_time()
+            await task.load_model()
+            wait_seconds.append(harness.get_time() - start_time)
+            async for _ in task.iter_batches(2, auto_mark=auto_mark):
+                await asyncio.sleep(task_seconds)
+                break
+    assert wait_seconds == pytest.approx([5.0, 5.0, 0.0, 0.0], abs=0.5)

@@ -28,7 +28,9 @@ _PREFETCH_LEAD_SECONDS = 2.0
 # (journal/overlapped-transfers.md).
 _MAX_OVERLAPPED_LEAD_FRACTION = 0.03
 _MIN_PREFETCH_TASK_SECONDS = 10.0
-_MAX_TASK_DELAY_SECONDS = 3.0  # A task that starts later than expected by more asks for the version again.
+# A task asks for the version again if it starts later than expected by more than both of these.
+_MAX_TASK_DELAY_SECONDS, _MAX_TASK_DELAY_FRACTION = 3.0, 0.03
+_MAX_EXPOSED_DOWNLOAD_FRACTION = 0.005  # Of a task; see `is_download_hidden`.
 # A submission was blocked by an outage if it exceeds, by more than that delay, both of these multiples: of a
 # download's duration, and of the shorter of the last two submissions.
 _MAX_SUBMISSION_DURATION_RATIO = 10
@@ -60,6 +62,7 @@ class ModelCache:
         self._min_download_seconds = 0.0  # Of the last two downloads, since one may include an outage.
         self._submission_seconds = (0.0, 0.0)  # Of the last two.
         self._task_start_time = math.inf
+        self._task_seconds = math.inf  # Of the last task.
         self._task_fraction = 1.0  # Of `max_records`.
         self._task_size = 0  # The work or the records of the last submitted task.
         self._submitted_size = 0  # The same, from before the update is encoded.
@@ -77,6 +80,12 @@ class ModelCache:
         version = self._newest_version
         return self.is_sequential or not (version is None or has_room_for_download(version, self._directory))
 
+    @property
+    def is_download_hidden(self) -> bool:
+        """Whether a download during the submission delays the next task by a negligible part of it."""
+        exposed_seconds = self._min_download_seconds - min(self._submission_seconds)
+        return exposed_seconds <= _MAX_EXPOSED_DOWNLOAD_FRACTION * self._task_seconds
+
     async def fetch_newest_model(self) -> Model:
         """Return the newest version, as of the start of the prefetch if there was one.
 
@@ -85,7 +94,7 @@ class ModelCache:
         loop = asyncio.get_running_loop()
         task_seconds = loop.time() - self._task_start_time
         model = await self._wait_for_prefetch() or await self._download_newest_model()
-        self._task_start_time = loop.time()
+        self._task_start_time, self._task_seconds = loop.time(), abs(task_seconds)  # Infinite for the first.
         self._was_task_full, self._task_fraction = self._task_fraction >= 1, 0.0
         self._schedule_prefetch(task_seconds)
         self._cancel_anchor_follower()
@@ -192,6 +201,9 @@ class ModelCache:
             self._task_start_time + task_seconds - lead_seconds - download_seconds - loop.time()
         )
         self._start_prefetch(loop.time() + _PREFETCH_LEAD_SECONDS + download_seconds, lead_seconds / 2)
+        self._expiry_time = max(
+            self._expiry_time, self._expected_time + _MAX_TASK_DELAY_FRACTION * task_seconds
+        )
 
     def _start_prefetch(self, expected_time: float, slack_seconds: float = 0.0) -> None:
         self._expected_time, self._expiry_time = expected_time, expected_time + _MAX_TASK_DELAY_SECONDS

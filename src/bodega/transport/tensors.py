@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import itertools
+import os
 from collections.abc import Callable, Iterable, Sequence
 
 import numpy as np
@@ -121,19 +122,26 @@ async def download_model(router: Router, version: ModelVersion, is_exact: bool =
 
 
 async def download_model_file(
-    router: Router, version: ModelVersion, descriptor: int, is_exact: bool = True, *, can_restart: bool = True
+    router: Router,
+    version: ModelVersion,
+    descriptor: int,
+    is_exact: bool = True,
+    *,
+    can_restart: bool = True,
+    starts_writeback: bool = False,
 ) -> None:
     """Like `download_model`, into a file that is not longer than the model. It is not synced.
 
-    See VersionReader for `can_restart`.
+    With `starts_writeback`, the disk writes during the download, so a later sync is short. See VersionReader
+    for `can_restart`.
     """
-    await _copy_model(
-        router,
-        version,
-        is_exact,
-        lambda offset, data, _: Disk().write_at(descriptor, data, offset),
-        can_restart,
-    )
+
+    def write_bytes(offset: int, data: bytes | memoryview, _: int) -> None:
+        Disk().write_at(descriptor, data, offset)
+        if starts_writeback:
+            os.posix_fadvise(descriptor, offset, len(data), os.POSIX_FADV_DONTNEED)
+
+    await _copy_model(router, version, is_exact, write_bytes, can_restart)
 
 
 async def _copy_model(

@@ -66,7 +66,9 @@ async def export_model(
         if model.is_logged and replay:
             await replay(router, model, functools.partial(Disk().write_at, descriptor))
         else:
-            await download_model_file(router, model, descriptor, can_restart=version is None)
+            await download_model_file(
+                router, model, descriptor, can_restart=version is None, starts_writeback=not metadata
+            )
 
     async def download_file(router: Router, model: ModelVersion) -> None:
         nonlocal skipped_count

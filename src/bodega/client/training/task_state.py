@@ -346,7 +346,7 @@ class TaskState:
     def _report_progress(self, auto_mark: bool) -> None:
         """A trainer that marks its own records may read all of them before its first step."""
         models = self._engine.models
-        if auto_mark or models.is_upload_overlapped:
+        if auto_mark or models.is_upload_overlapped or not models.is_download_hidden:
             count = self.records.handed_count if auto_mark else self.records.trained_count
             models.report_task_progress(count / self.max_records)
         else:  # A download during the submission, for which the trainer waits anyway, gets a newer version.
