@@ -83,7 +83,7 @@ The table's figures are calculated. No run of that size has been made, and a res
 **Problem.** Idle aggregators took a slow owner's remaining slices, which returned to it for the next version, at two loads each. Its slices in flight were repeated only once the active aggregator was idle, and never if that was the slow one.
 With one link at 200 Mbit/s, the folds' p99 was 5 to 7 times the healthy one. Under [overload](admission.md), the active aggregator also missed its deadline of 10 MB/s per slice, and four aggregators were active after 47 s, each with its own fold.
 
-Only the active aggregator knows the owners, and a slice's state is a cache. So a move changes only the input of `assign_owners`.
+Only the active aggregator knows the owners, and a slice's state is a cache. So a move changes only its own assignment.
 
 | Option | Verdict |
 |---|---|
@@ -102,3 +102,26 @@ If its node has a defect, it also asks a peer to publish, between two versions. 
 
 In the simulator, with slices of 0.1 s and one owner at 12 s, the first version takes under 4 s and later ones under 1.5 s. So do those during the return, with loads of 5 s (`tests/simulation/test_slow_aggregators.py`).
 One run of `bodega bench --scenario slow-server --case link`, with 8 million parameters, then had a p99 of folds of 1.2 times the healthy one, and of claims 1.9 times: 34 ms.
+
+## The price of a move
+
+**Problem.** On nine servers, loading was still 17% of the slices' time. The relapse rule counted only late folds. A node's report of a defect moved its slices at once, and the report's end moved them back at once, in the middle of a segment, where each load is a replay.
+Each change also rehashed all slices, which moved 7 to 14 of 477 between healthy owners. At 8 billion parameters, one move from one of nine owners reads 13 to 26 GB (calculated).
+
+| Rule | What it saves |
+|---|---|
+| Each slice has a *home* among all aggregators, whatever their health. Only an excluded owner's slices move, to the least loaded ones. | The moves between healthy owners |
+| A report excludes an owner like a late fold does: for 30 s after its end, and four times as long after each relapse. | With a report that comes and goes every 20 s, one move instead of four round trips (simulated) |
+| Slices return only when the base version is a checkpoint. | The replay, which is up to half of a load's bytes and nearly all of its requests and arithmetic |
+| Slices leave once the consecutive delays have cost as much as their load, estimated at 100 MB/s per aggregator. A report alone moves them only if that is under 2 s. They stay away for 50 times as long. | All moves for a short disturbance, if the model is large |
+
+The last rule is that of renting or buying: whatever the fault's length, it loses at most twice what the better choice would have. The estimate is 0.6 to 1.2 s for 168 million parameters on nine servers, so those move as before, and 17 to 34 s for 8 billion.
+An owner that answers no ping loses its slices at once.
+
+| Option | Verdict |
+|---|---|
+| Never return a slice unless that lowers the highest load | Rejected on paper. A new active aggregator knows only the homes, so each displaced slice would delay its first version. |
+| The new owner copies the state from the holder | Rejected on paper. The holder is the slow machine. |
+| The measured time of the last load instead of the estimate | Not built. The first move has none, and it is the one that the rule should avoid. |
+
+The effect on separate machines has not been measured.

@@ -5,6 +5,7 @@ import collections
 
 import pytest
 
+from bodega.aggregation import aggregator
 from bodega.aggregation.slice_worker import SliceWorker
 from bodega.protocol.health_messages import Defect
 from bodega.protocol.ledger_messages import GetModelVersion
@@ -120,4 +121,47 @@ def test_active_aggregator_on_a_slow_node_hands_over_without_delaying_a_version(
             assert await folds.publish_version() < 1.5
         assert folds.counts[NAMES[0]] == 0
 
+    check_scenario(monkeypatch, scenario)
+
+
+def report_slow_disk(cluster, monkeypatch, name):
+    """Return a function that sets the defect, which the node's own checks no longer change."""
+    health = cluster.servers[name].server.context.router.health
+    report_defect = health.report_defect
+    monkeypatch.setattr(health, "report_defect", lambda *_: None)
+    return lambda has_defect: report_defect(Defect.SLOW_DISK, has_defect)
+
+
+def test_a_report_that_comes_and_goes_moves_the_slices_once(monkeypatch):
+    async def scenario(cluster, folds):
+        await folds.publish_version()
+        set_defect, counts = report_slow_disk(cluster, monkeypatch, NAMES[1]), []
+        for has_defect in 4 * (True, False):
+            set_defect(has_defect)
+            await asyncio.sleep(10)
+            await folds.publish_version()
+            counts.append(folds.counts[NAMES[1]])
+        assert counts[2:] == 6 * [0]
+
+    check_scenario(monkeypatch, scenario)
+
+
+def test_large_slices_move_only_once_the_delays_have_cost_as_much_as_their_load(monkeypatch):
+    async def scenario(cluster, folds):
+        await folds.publish_version()
+        report_slow_disk(cluster, monkeypatch, NAMES[1])(True)
+        await asyncio.sleep(10)
+        for seconds in (0.1, 9.0, 0.1, 9.0):  # A version that is in time forgives the delays.
+            folds.slice_seconds[NAMES[1]] = seconds
+            await folds.publish_version()
+            assert folds.counts[NAMES[1]] > 0
+            assert folds.counts.total() == SLICE_COUNT
+        assert await folds.publish_version() < 7
+        assert await folds.publish_version() < 1.5
+        await asyncio.sleep(400)
+        await folds.publish_version()
+        assert folds.counts[NAMES[1]] == 0
+
+    # Each other aggregator would load two slices in 10 s.
+    monkeypatch.setattr(aggregator, "estimate_version_bytes", lambda *_: SLICE_COUNT * 500 * 10**6)
     check_scenario(monkeypatch, scenario)

@@ -95,14 +95,16 @@ class Aggregator:
         self._settings = settings = config.get_settings("aggregator", AggregatorSettings)
         self._worker = SliceWorker(context)
         self._is_sliced = len(self._worker.layout.slices) > 1
-        self._scheduler = SliceScheduler(self._name, self._router, self._worker, settings.takeover_seconds)
+        self._version_byte_count = estimate_version_bytes(config.model_schema, config.manifest)
+        self._scheduler = SliceScheduler(
+            self._name, self._router, self._worker, settings.takeover_seconds, self._version_byte_count
+        )
         self._disk_check = DiskSpaceCheck(context)
         self._share_uploader = ShareUploader(context, len(self._worker.layout.slices))
         self._aggregation = config.manifest.aggregation
         self._update_byte_count = estimate_update_bytes(
             config.model_schema, get_upload_encoding(config.manifest)
         )
-        self._version_byte_count = estimate_version_bytes(config.model_schema, config.manifest)
         self._newest_version: ModelVersion | None = None
         self._is_active = all(self._name < peer for peer in self._list_peers())
         self._progress_deadline = 0.0  # While active: when the current step should have ended.

@@ -1,5 +1,6 @@
 """Assigns each slice to the aggregator that keeps its state in memory (journal/slice-owners.md)."""
 
+import collections
 import functools
 import hashlib
 
@@ -24,3 +25,28 @@ def assign_owners(slice_count: int, names: frozenset[str]) -> tuple[str, ...]:
             loads[name] += 1
             owners[index] = name
     return tuple(owners[index] for index in range(slice_count))
+
+
+@functools.lru_cache(maxsize=4)
+def reassign_owners(
+    homes: tuple[str, ...], previous: tuple[str, ...], candidates: frozenset[str], may_return: bool
+) -> tuple[str, ...]:
+    """Move only the slices whose `previous` owner is no candidate, and with `may_return` displaced ones.
+
+    `homes` is the result of `assign_owners` for all aggregators, so it does not change with their health.
+    """
+    owners = {
+        index: home
+        for index, home in enumerate(homes)
+        if home in candidates and (may_return or home == previous[index])
+    }
+    loads, max_load = collections.Counter(owners.values()), -(-len(homes) // len(candidates))
+    for index, name in enumerate(previous):
+        if index not in owners and name in candidates and (loads[name] < max_load or not may_return):
+            owners[index] = name
+            loads[name] += 1
+    for index in range(len(homes)):
+        if index not in owners:
+            owners[index] = min(candidates, key=lambda name: (loads[name], name != homes[index], name))
+            loads[owners[index]] += 1
+    return tuple(owners[index] for index in range(len(homes)))

@@ -2,6 +2,9 @@
 
 A slice's *holder* has computed it last. The two differ after an owner has become slow or has returned. Both
 then get the slice, so the new owner loads it while the holder serves. Their results are the same.
+
+A move costs a load. So slices leave an owner once its delays have cost as much, and return only after a
+checkpoint, when no replay is needed.
 """
 
 import asyncio
@@ -16,7 +19,7 @@ from collections.abc import Callable
 
 import msgspec
 
-from bodega.aggregation.slice_owners import assign_owners
+from bodega.aggregation.slice_owners import assign_owners, reassign_owners
 from bodega.aggregation.slice_worker import SliceWorker
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
@@ -32,6 +35,8 @@ _COLD_SLICE_WEIGHT = 3  # A slice that must be loaded first counts as this many.
 _EXCLUSION_SECONDS = 30.0  # An aggregator that has failed or was slow owns no slice for this long.
 # Each relapse multiplies the time for a slow one, because each move costs a load and a second fold.
 _RELAPSE_FACTOR, _MAX_SLOW_SECONDS = 4, 3600.0
+_LOAD_BYTES_PER_SECOND = 100e6  # Of one aggregator, to estimate the cost of a move.
+_SLOW_SECONDS_PER_MOVE_SECOND = 50  # The least time until slices return, so that moves take under 4% of it.
 
 _Call = asyncio.Task[FoldedSlice | BodegaError]
 
@@ -45,6 +50,9 @@ class _VersionFold:
     own_errors: dict[int, BodegaError] = dataclasses.field(default_factory=dict)
     started: set[tuple[str, int]] = dataclasses.field(default_factory=set)  # Name and slice index.
     slow_names: set[str] = dataclasses.field(default_factory=set)
+    delay_seconds: dict[str, float] = dataclasses.field(
+        default_factory=dict
+    )  # With that of earlier versions.
     # By name: since when it has had slices without a pause, and the weight of those that it has started.
     busy_times: dict[str, float] = dataclasses.field(default_factory=dict)
     loads: collections.Counter[str] = dataclasses.field(default_factory=collections.Counter)
@@ -52,12 +60,24 @@ class _VersionFold:
 
 
 class SliceScheduler:
-    def __init__(self, name: str, router: Router, worker: SliceWorker, min_timeout_seconds: float) -> None:
+    def __init__(
+        self,
+        name: str,
+        router: Router,
+        worker: SliceWorker,
+        min_timeout_seconds: float,
+        version_byte_count: int,
+    ) -> None:
         self._name = name
         self._router = router
         self._worker = worker
         self._slice_count = len(worker.layout.slices)
         self._min_timeout_seconds = min_timeout_seconds
+        self._slice_load_seconds = version_byte_count / self._slice_count / _LOAD_BYTES_PER_SECOND
+        self._move_seconds = (
+            0.0  # For the others to load one aggregator's slices of the current base version.
+        )
+        self._delay_seconds: dict[str, float] = {}  # What each one's consecutive late versions have cost.
         self._exclusion_ends: dict[str, float] = {}  # After a failure. Such an aggregator gets no call.
         self._slow_ends: dict[str, float] = {}
         self._slow_seconds: dict[str, float] = {}  # The length of each one's last such period.
@@ -70,7 +90,7 @@ class SliceScheduler:
 
     def prepare_slices(self, base: ModelVersion, updates: list[AcceptedUpdate], peers: list[str]) -> None:
         """Let the owners add the first `updates` of the version after `base`, without waiting for them."""
-        for name, indexes in self._assign_slices(peers).items():
+        for name, indexes in self._assign_slices(base, peers).items():
             request = PrepareSlices(base, updates, indexes)
             if name == self._name:
                 self._worker.prepare_slices(request)
@@ -89,7 +109,7 @@ class SliceScheduler:
         try:
             while len(fold.results) < self._slice_count:
                 assignment = self._assign_slices(
-                    peers, may_rebalance=not fold.busy_times and not fold.results
+                    first_request.base, peers, may_return=not fold.busy_times and not fold.results
                 )
                 self._raise_own_error(fold, assignment)
                 self._start_calls(fold, assignment)
@@ -109,22 +129,30 @@ class SliceScheduler:
         except BaseException:
             cancel_futures(self._calls)
             raise
-        fold.end_time = loop.time()
+        fold.end_time, self._delay_seconds = loop.time(), fold.delay_seconds
         self._last_version_seconds = fold.end_time - fold.start_time
         return [fold.results[index] for index in range(self._slice_count)]
 
-    def _assign_slices(self, peers: list[str], may_rebalance: bool = True) -> dict[str, list[int]]:
+    def _assign_slices(
+        self, base: ModelVersion | None, peers: list[str], may_return: bool = True
+    ) -> dict[str, list[int]]:
         """Return the slices that each usable aggregator holds, followed by the others that it owns.
 
-        Without `may_rebalance`, a slice that stays with a fast owner is not also given to another.
+        Without `may_return`, a slice that stays with a fast owner is not also given to another.
         """
         names, now = self._list_usable_names(peers), asyncio.get_running_loop().time()
-        fast_names = [name for name in names if self._slow_ends.get(name, 0.0) <= now] or names
-        candidates = frozenset([name for name in fast_names if not self.is_reported(name)] or fast_names)
-        owners = assign_owners(self._slice_count, candidates)
-        if not may_rebalance:
-            pairs = zip(self._owners, owners, strict=True)
-            owners = tuple(old if old in candidates else new for old, new in pairs)
+        homes, is_logged = (
+            assign_owners(self._slice_count, frozenset([self._name, *peers])),
+            base and base.is_logged,
+        )
+        moved_count = math.ceil(self._slice_count / len(names) / max(1, len(names) - 1))  # To each other one.
+        self._move_seconds = moved_count * self._slice_load_seconds * (2 if is_logged else 1)
+        for name in filter(self.is_reported, names):
+            # A report prolongs an exclusion. It begins one only if the move costs less than a late version.
+            if self._move_seconds < self._min_timeout_seconds or self._slow_ends.get(name, 0.0) > now:
+                self._mark_slow(name, now)
+        candidates = frozenset([name for name in names if self._slow_ends.get(name, 0.0) <= now] or names)
+        owners = reassign_owners(homes, self._owners or homes, candidates, may_return and not is_logged)
         self._owners, self._holders = owners, self._holders or list(owners)
         assignment: dict[str, list[int]] = {name: [] for name in names}
         for index, holder in enumerate(self._holders):
@@ -238,7 +266,10 @@ class SliceScheduler:
             if not expected and len(busy_loads) < len(assignment):  # The other aggregators have no slice.
                 expected = [max(self._last_version_seconds, _EXCLUSION_SECONDS)]
             max_seconds = max(self._min_timeout_seconds, ratio * statistics.median(expected or [math.inf]))
-            if (seconds := now - fold.busy_times[name]) > max_seconds and name not in fold.slow_names:
+            if (seconds := now - fold.busy_times[name]) <= max_seconds:
+                continue
+            fold.delay_seconds[name] = self._delay_seconds.get(name, 0.0) + seconds - max_seconds
+            if fold.delay_seconds[name] > self._move_seconds and name not in fold.slow_names:
                 logger.warning("moving the slices of aggregator %s, which has taken %.1f s", name, seconds)
                 fold.slow_names.add(name)
         for name in sorted(fold.slow_names & busy_loads.keys()):
@@ -248,6 +279,7 @@ class SliceScheduler:
         if (end_time := self._slow_ends.get(name, -math.inf)) <= now:
             is_relapse = now - end_time < _MAX_SLOW_SECONDS
             seconds = _RELAPSE_FACTOR * self._slow_seconds[name] if is_relapse else _EXCLUSION_SECONDS
+            seconds = max(seconds, _SLOW_SECONDS_PER_MOVE_SECOND * self._move_seconds)
             self._slow_seconds[name] = min(seconds, _MAX_SLOW_SECONDS)
         self._slow_ends[name] = now + self._slow_seconds[name]
         self._late_pairs = {pair for pair in self._late_pairs if pair[0] != name}
