@@ -46,8 +46,8 @@ def test_a_full_log_drops_its_oldest_entries_and_keeps_their_numbers(monkeypatch
 
 def test_every_request_of_a_read_only_operator_exists_and_is_open_to_other_operators():
     modules = [
-        pkgutil.resolve_name(f"bodega.protocol.{item.name}")
-        for item in pkgutil.iter_modules(protocol.__path__)
+        pkgutil.resolve_name(item.name)
+        for item in pkgutil.walk_packages(protocol.__path__, "bodega.protocol.")
     ]
     types = {name: value for module in modules for name, value in vars(module).items()}
     for name in operator_access.READ_REQUEST_NAMES | operator_access.SETTING_REQUEST_NAMES:

@@ -102,7 +102,7 @@ def test_member_is_confined_to_its_own_sessions_and_role(run_with_members):
 
 
 def test_members_may_send_only_the_documented_requests():
-    for module in pkgutil.iter_modules(protocol.__path__, "bodega.protocol."):
+    for module in pkgutil.walk_packages(protocol.__path__, "bodega.protocol."):
         importlib.import_module(module.name)
 
     def list_subclasses(base):
