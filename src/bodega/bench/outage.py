@@ -30,6 +30,7 @@ _DEFAULT_RECORD_COUNT = 15_000
 _DEADLINE_SECONDS = 30.0  # Of P4.
 _TIMEOUT_SECONDS = 45.0  # After the last expiry. Later takeovers count as missing.
 _POLL_SECONDS = 0.5
+_STATUS_SECONDS = 4.0  # Between the polls of the counters before the first expiry.
 _KILLED_NODE = "server-1"
 
 
@@ -97,8 +98,12 @@ async def _measure_outage(
     logger.info("the victims vanish")
     expiry_times = np.full(plan.victim_count, time.monotonic())
     await asyncio.gather(*(worker.call_method(OutageWorker.kill_victims) for worker in workers))
+    start_poll, poll_time = await poll_cluster(testbed.router), time.monotonic()
     while (live_count := await _observe_victims(testbed, expiry_times)) == plan.victim_count:
+        if time.monotonic() > poll_time + _STATUS_SECONDS:
+            start_poll, poll_time = await poll_cluster(testbed.router), time.monotonic()
         await asyncio.sleep(_POLL_SECONDS)
+    start_totals = testbed.sum_shard_metrics(start_poll)
     if kills_server:
         _kill_server(testbed)
     start_cpu_seconds = testbed.read_cpu_seconds()
@@ -124,7 +129,11 @@ async def _measure_outage(
         "healthy_session_expired": sum(log.lost_lease_count for log in logs),
     }
     violations = {kind: int(count) for kind, count in mismatches.items() if count}
-    metrics = testbed.sum_shard_metrics(await poll_cluster(testbed.router))
+    totals = testbed.sum_shard_metrics(await poll_cluster(testbed.router))
+    for group in testbed.shard_groups:  # The counters of a killed server are missing from the last poll.
+        for replica in start_poll.get_replicas(group):
+            if replica.process_name in testbed.pids:
+                totals.subtract({name: round(value) for name, value in replica.metrics.items()})
     return {
         "takeover_max_seconds": float(delays.max()),
         "takeover_p99_seconds": float(np.percentile(delays, 99)),
@@ -138,8 +147,10 @@ async def _measure_outage(
         ),
         "registry_cpu_seconds": cpu_seconds[ProcessRole.REGISTRY],
         "gateway_cpu_seconds": cpu_seconds[ProcessRole.GATEWAY],
-        "index_read_count": metrics["registrants_index_search_read_count"],
-        "index_read_bytes": metrics["registrants_index_searched_bytes"],
+        "index_read_count": totals["registrants_index_search_read_count"],
+        "index_read_bytes": totals["registrants_index_searched_bytes"],
+        "earlier_index_read_bytes": start_totals["registrants_index_searched_bytes"],
+        "holder_cache_bytes": start_totals["holder_cache_bytes"],
         "peak_process_mebibytes": max(map(read_peak_mebibytes, testbed.pids.values())),
         "violation_count": sum(violations.values()),
         "violations": violations,

@@ -110,9 +110,13 @@ class RegistrantSearch:
         pairs = np.concatenate(parts)
         del parts
         pairs.sort()
-        is_distinct = np.ones(len(pairs), np.bool_)
-        np.not_equal(pairs[1:], pairs[:-1], out=is_distinct[1:])
-        return pairs if is_distinct.all() else pairs[is_distinct]
+        return remove_repeated_pairs(pairs)
+
+
+def remove_repeated_pairs(sorted_pairs: WordArray) -> WordArray:
+    is_distinct = np.ones(len(sorted_pairs), np.bool_)
+    np.not_equal(sorted_pairs[1:], sorted_pairs[:-1], out=is_distinct[1:])
+    return sorted_pairs if is_distinct.all() else sorted_pairs[is_distinct]
 
 
 @compile_kernel

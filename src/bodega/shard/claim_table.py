@@ -199,6 +199,18 @@ class ClaimTable:
         self._table.lookup_values(tags, values)
         return _STATES.take(values.view(np.int64), mode="clip")
 
+    def find_claims(self, tags: TagArray) -> tuple[npt.NDArray[np.intp], WordArray, WordArray]:
+        """Return the indexes of the claimed tags, their claim ids in ascending order, and their offsets."""
+        tags = view_read_only(tags)
+        values = self.compute_known_values(tags, np.zeros(len(tags), np.uint64))
+        self._table.lookup_values(tags, values)
+        indexes = np.flatnonzero(values > DONE_VALUE)
+        indexes = indexes.take(values.take(indexes).argsort())
+        claim_ids, positions = np.divmod(values.take(indexes), np.uint64(2**POSITION_BITS))
+        distinct_ids, counts = np.unique(claim_ids, return_counts=True)
+        first_offsets = [self._claim_rows[claim_id].first_offset for claim_id in distinct_ids.tolist()]
+        return indexes, claim_ids, np.repeat(np.array(first_offsets, np.uint64), counts) + positions
+
     def compute_known_values(self, tags: TagArray, done_values: WordArray) -> WordArray:
         """Return the values of read-only `tags` outside the current table, valid for this loop step."""
         values = np.minimum(done_values, DONE_VALUE)

@@ -1,20 +1,21 @@
 """Lists each freed tag for the members that have registered it (journal/notices-to-holders.md).
 
-The leader reads the registrants after the expiry, and only once a gateway asks. So a claim costs nothing
-for it, a member that registers after the grant is included, and a new leader needs only the ExpiryLog.
+The leader reads the registrants that its HolderCache lacks after the expiry, and only once a gateway asks. So
+a member that registers after the grant is included, and a new leader needs only the ExpiryLog.
 """
 
 import asyncio
 import bisect
 import collections
 import dataclasses
+import math
 from operator import attrgetter
 
 import numpy as np
 import numpy.typing as npt
 
 from bodega.index.kernel import WordArray
-from bodega.index.registrant_search import REGISTRANT_SHIFT
+from bodega.index.registrant_search import REGISTRANT_SHIFT, remove_repeated_pairs
 from bodega.index.registrant_values import SHARED_VALUE
 from bodega.index.run_format import LOW_HALF
 from bodega.index.tag_index import TagIndex
@@ -24,14 +25,13 @@ from bodega.protocol.shard_messages import FreedTagPage, ListFreedTags, TagState
 from bodega.raft.interface import Leadership
 from bodega.shard.claim_table import ClaimTable
 from bodega.shard.expiry_log import ExpiryLog
+from bodega.shard.holder_cache import CachedHolders, HolderCache, compute_max_later_count
 
 _MAX_BATCH_TAG_COUNT = 2**22  # A batch shares one pass over the index.
 _SEARCH_INTERVAL_SECONDS = 0.4  # Between two starts, since each search scans the whole memtable.
 _SEARCH_WAIT_SECONDS = 0.7  # A request waits this long for a batch, which is below the gateway's timeout.
 _SLICE_TAG_COUNT = 2**16  # Looked up in the claim table between two yields to the event loop.
-# A pair takes 8 bytes. Where more tags were freed than this budget covers, those with the most registrants
-# go to every member.
-_PAIR_BUDGET, _MIN_LATER_COUNT, _MAX_LATER_COUNT = 2**25, 16, 1024
+_MAX_RANDOM_READ_COUNT = 2**15  # A search for this many tags takes under a second, however large the index.
 # A page ends after the segment in which one registrant, or SHARED_VALUE, has reached this many tags. A
 # segment has as many at most, so a member gets at most MAX_FREED_FINGERPRINTS.
 _SEGMENT_TAG_COUNT = MAX_FREED_FINGERPRINTS // 4
@@ -70,8 +70,14 @@ class HolderNotices:
     """Lives for one term of leadership."""
 
     def __init__(
-        self, log: ExpiryLog, registrants: TagIndex, claim_table: ClaimTable, leadership: Leadership
+        self,
+        log: ExpiryLog,
+        registrants: TagIndex,
+        cache: HolderCache,
+        claim_table: ClaimTable,
+        leadership: Leadership,
     ) -> None:
+        self._cache = cache
         self._log = log
         self._registrants = registrants
         self._claim_table = claim_table
@@ -89,6 +95,8 @@ class HolderNotices:
     def remove_old_batches(self) -> None:
         start_position = self._log.start_position if self._log.expiries else self._searched_position
         del self._batches[: bisect.bisect_right(self._batches, start_position, key=_get_stop_position)]
+        expired_position = self._log.start_position if self._log.expiries else math.inf
+        self._cache.remove_freed_entries(max(expired_position, self._searched_position))
 
     async def list_freed_tags(self, request: ListFreedTags) -> FreedTagPage:
         if request.position >= self._log.stop_position:
@@ -145,14 +153,29 @@ class HolderNotices:
         await asyncio.sleep(max(0.0, self._next_search_time - loop.time()))
         self._next_search_time = loop.time() + _SEARCH_INTERVAL_SECONDS
         tags, stop_position = log.read_tags(self._searched_position, _MAX_BATCH_TAG_COUNT)
-        budget = _PAIR_BUDGET // max(1, log.stop_position - log.start_position)
+        max_later_count = compute_max_later_count(log.stop_position - log.start_position)
         batch = _Batch(stop_position, tags, np.ones(len(tags), np.bool_), np.zeros(0, np.uint64))
-        await self._remove_claimed_tags(batch, np.arange(len(tags)))
-        batch.pairs = await self._registrants.find_registrants(
-            tags, batch.is_unclaimed, min(max(budget, _MIN_LATER_COUNT), _MAX_LATER_COUNT)
-        )
+        is_cached, cached_pairs = await self._read_cache(batch)
+        await self._remove_claimed_tags(batch, np.flatnonzero(~is_cached))
+        if (is_searched := batch.is_unclaimed & ~is_cached).any():
+            batch.pairs = await self._registrants.find_registrants(tags, is_searched, max_later_count)
+        if len(cached_pairs):
+            batch.pairs = await asyncio.to_thread(_merge_pairs, batch.pairs, cached_pairs)
         self._batches.append(batch)
         self._searched_position = stop_position
+        self.remove_old_batches()
+
+    async def _read_cache(self, batch: _Batch) -> CachedHolders:
+        is_cached, pairs = await self._cache.find_holders(batch.start_position, batch.stop_position)
+        if np.count_nonzero(~is_cached) > _MAX_RANDOM_READ_COUNT:
+            await self._cache.wait_for_read()  # A new leader's first one has these tags.
+            is_cached, pairs = await self._cache.find_holders(batch.start_position, batch.stop_position)
+        # The cache keeps fewer registrants per tag than a search after a small expiry does.
+        unknown_pairs = pairs.compress(pairs >= np.uint64(SHARED_VALUE) << REGISTRANT_SHIFT)
+        if 0 < len(unknown_pairs) <= _MAX_RANDOM_READ_COUNT:
+            is_cached[unknown_pairs & LOW_HALF] = False
+            pairs = pairs.compress(is_cached[pairs & LOW_HALF])
+        return CachedHolders(is_cached, pairs)
 
     async def _remove_claimed_tags(self, batch: _Batch, indexes: npt.NDArray[np.int64]) -> None:
         """Read no disk: a done tag that is listed only costs a claim."""
@@ -166,3 +189,9 @@ class HolderNotices:
         if is_claimed.any():  # The table has uncommitted grants, and a member reads a position only once.
             await self._leadership.confirm_leadership()
             batch.is_unclaimed[indexes.compress(is_claimed)] = False
+
+
+def _merge_pairs(pairs: WordArray, other_pairs: WordArray) -> WordArray:
+    merged = np.concatenate([pairs, other_pairs])
+    merged.sort()
+    return remove_repeated_pairs(merged)

@@ -9,6 +9,7 @@ import collections
 import functools
 import logging
 import math
+from collections.abc import Callable
 from typing import Any, cast
 
 import numpy as np
@@ -56,6 +57,7 @@ from bodega.shard.demand import SessionDemand
 from bodega.shard.done_cache import DoneCache
 from bodega.shard.feed import ShardFeed
 from bodega.shard.feed_subscription import FeedSubscription
+from bodega.shard.holder_cache import HolderCache
 from bodega.shard.holder_notices import HolderNotices
 from bodega.shard.registration import LargeJoiners, RegistrationBatcher, classify_tags, finish_lookup
 from bodega.shard.settings import ShardSettings
@@ -84,6 +86,7 @@ class ShardLeader:
         leadership: Leadership,
         counters: collections.Counter[str],
         subscription: FeedSubscription,
+        needs_holder_cache: Callable[[], bool],
     ) -> None:
         self._context = context
         self._shard = shard
@@ -97,8 +100,11 @@ class ShardLeader:
         self.claim_table = ClaimTable(seed, self._state, storage.done, settings, counters)
         self.done_cache = DoneCache(storage.done, seed, settings.checkpoint_log_bytes // _DONE_CACHE_DIVISOR)
         self.outcomes = ClaimOutcomes(self._state)
+        self.holder_cache = HolderCache(
+            storage, self.claim_table, leadership, settings, counters, needs_holder_cache
+        )
         self.holder_notices = HolderNotices(
-            storage.expiry_log, storage.registrants, self.claim_table, leadership
+            storage.expiry_log, storage.registrants, self.holder_cache, self.claim_table, leadership
         )
         self.demand = SessionDemand(self._state)
         self.sharing_hints = SharingHints(shard)
@@ -131,6 +137,7 @@ class ShardLeader:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._batcher.run(self._evaluate_claims))
                 tasks.create_task(self.claim_table.run_rebuilds())
+                tasks.create_task(self.holder_cache.run())
                 with self._subscription.subscribe_feed(self.feed):
                     await self.feed.confirm_refusals()
         finally:
@@ -139,6 +146,7 @@ class ShardLeader:
             self._batcher.close()
             self._registrations.start_batch()
             self.holder_notices.close()
+            self.holder_cache.close()
             self.claim_table.close()
             self.done_cache.close()
             self._progress_signal.notify_waiters()
@@ -165,6 +173,7 @@ class ShardLeader:
     def apply_effects(self, effects: EventEffects) -> None:
         self.claim_table.apply_effects(effects)
         self.outcomes.apply_effects(effects)
+        self.holder_cache.record_expiries(effects.expired_sessions)
         self.holder_notices.remove_old_batches()
         self._storage.expiry_log.update_freed_set()  # Otherwise one claim would sort all of them.
         self.feed.expiring_session_ids.difference_update(effects.expired_sessions)
@@ -236,6 +245,7 @@ class ShardLeader:
         self.feed.join_round()
         registrant_value = get_registrant_value(peer.member_number)
         sharing, new_tags, previous = classify_tags(states, undone_tags, registrants, registrant_value)
+        self.holder_cache.record_registration(undone_tags, registrants, registrant_value)
         if len(new_tags):
             self.check_disk_space()
             commit = self._propose_registration(peer.member_number, new_tags, previous)

@@ -33,6 +33,7 @@ _LEADER_BUFFER_FACTOR = 10
 _MIN_CHECKPOINT_BYTES = 2**18
 # An optional cache grows only if this much stays unused. Otherwise it would follow each change of the claims.
 _GROWTH_MARGIN_FRACTION = 0.05
+_RANDOM_READ_BYTES = 2**15  # A disk reads this much sequentially in the time of one random read.
 
 
 class ReplicaRole(enum.Enum):
@@ -42,9 +43,15 @@ class ReplicaRole(enum.Enum):
 
 
 class ReplicaMemory:
-    def __init__(self, storage: ShardStorage, get_role: Callable[[], ReplicaRole]) -> None:
+    def __init__(
+        self,
+        storage: ShardStorage,
+        get_role: Callable[[], ReplicaRole],
+        get_holder_cache_bytes: Callable[[], int] = lambda: 0,
+    ) -> None:
         self.storage = storage
         self.get_role = get_role
+        self.get_holder_cache_bytes = get_holder_cache_bytes
         self.successor_table = SuccessorTable(storage)
 
     def count_missing_filter_bytes(self) -> int:
@@ -64,6 +71,16 @@ class MemoryBudget:
         self.replicas: list[ReplicaMemory] = []
         self._has_warned = False
 
+    def estimate_takeover_read_bytes(self) -> int:
+        """Return what the leaders would read to find the registrants of all of their claimed or freed tags."""
+        byte_count = 0
+        for storage in (r.storage for r in self.replicas if r.get_role() is ReplicaRole.LEADER):
+            log = storage.expiry_log
+            tag_count = storage.state.open_tag_count + log.stop_position - log.start_position
+            scan_bytes = sum(run.bucket_bytes for run in storage.registrants.runs)
+            byte_count += min(scan_bytes, _RANDOM_READ_BYTES * tag_count)
+        return byte_count
+
     def divide_memory(self) -> None:
         """Call this after a change of `replicas` or of a role, and at each checkpoint."""
         roles = {replica: replica.get_role() for replica in self.replicas}
@@ -79,6 +96,7 @@ class MemoryBudget:
         for replica, role in roles.items():
             tag_bytes = TAG_BYTES + TABLE_BYTES_PER_ROW * (role is ReplicaRole.LEADER)
             grants.free_bytes -= tag_bytes * replica.storage.state.open_tag_count
+            grants.free_bytes -= replica.get_holder_cache_bytes()
         grants.margin_bytes = int(_GROWTH_MARGIN_FRACTION * self.byte_count)
         grants.grant_filters([replica.storage.done for replica in successors])
         for replica, role in roles.items():

@@ -78,6 +78,7 @@ _COUNTER_NAMES = (
     "registered_tags_total",
     "refused_requests_total",
     "claim_table_compactions_total",
+    "holder_cache_read_tags_total",
 )
 
 
@@ -100,7 +101,7 @@ class ShardService:
         self._exclusion_handler: ExclusionHandler | None = None
         self._preparation_count = 0  # A cancelled `prepare_leader` may end after the next one has begun.
         self._budget = budget
-        self._memory = ReplicaMemory(storage, self._get_role)
+        self._memory = ReplicaMemory(storage, self._get_role, self._get_holder_cache_bytes)
         budget.replicas.append(self._memory)
         budget.divide_memory()
         self._takeovers = TakeoverSamples()
@@ -134,6 +135,9 @@ class ShardService:
             return ReplicaRole.LEADER
         voters = self._context.router.topology.replicas.get(format_shard_group(self._shard), [])
         return ReplicaRole.SUCCESSOR if self._context.process_name in voters[:2] else ReplicaRole.FOLLOWER
+
+    def _get_holder_cache_bytes(self) -> int:
+        return self._leader.holder_cache.memory_bytes if self._leader else 0
 
     @property
     def applied_index(self) -> int:
@@ -234,6 +238,7 @@ class ShardService:
             leadership,
             self._counters,
             self._subscription,
+            lambda: self._budget.estimate_takeover_read_bytes() >= self._settings.max_takeover_read_bytes,
         )
         self._exclusion_handler = ExclusionHandler(
             self._leader,
@@ -321,6 +326,7 @@ class ShardService:
             "session_count": len(state.sessions),
             "claim_table_bytes": self._leader.claim_table.memory_bytes if self._leader else 0,
             "done_cache_bytes": self._leader.done_cache.memory_bytes if self._leader else 0,
+            "holder_cache_bytes": self._get_holder_cache_bytes(),
             "missing_filter_bytes": self._memory.count_missing_filter_bytes(),
             **self._counters,
             **{f"done_index_{name}": value for name, value in storage.done.get_metrics().items()},

@@ -27,3 +27,7 @@ class ShardSettings(msgspec.Struct, frozen=True):
     # long as a live member needs to read them; see expiry_log.py.
     freed_tag_retention_seconds: float = 120.0
     max_retained_freed_tags: int = 2**24
+    # If an expiry of all open claims could make a process read this much of its indexes, its leaders read the
+    # registrants of new claims at this interval instead; see holder_cache.py.
+    max_takeover_read_bytes: int = 4 * 2**30
+    holder_read_interval_seconds: float = 10.0

@@ -86,7 +86,13 @@ SMALL_SETTINGS: dict[str, dict[str, Any]] = {
         "snapshot_chunk_bytes": 8192,
     },
     "ledger": {"checkpoint_log_bytes": 1024, "scrub_interval_seconds": 10.0, "segment_update_count": 4},
-    "shard": {"checkpoint_log_bytes": 512, "slice_tag_count": 16, "memory_bytes": 2**20},
+    "shard": {
+        "checkpoint_log_bytes": 512,
+        "slice_tag_count": 16,
+        "memory_bytes": 2**20,
+        "max_takeover_read_bytes": 256,
+        "holder_read_interval_seconds": 1.0,
+    },
     "index": {"merge_fan_in": 2, "tier_base_entry_count": 16, "step_entry_count": 64},
     "store": {"segment_bytes": 16384, "model_retention_seconds": 5.0, "scrub_interval_seconds": 5.0},
 }
