@@ -53,6 +53,7 @@ class _Watcher:
     claim_counts: dict[int, int] = dataclasses.field(default_factory=dict)  # By shard, if it has any.
     ended_ids: dict[int, set[int]] = dataclasses.field(default_factory=dict)  # By shard; still watched.
     reported_ids: dict[int, set[int]] = dataclasses.field(default_factory=dict)  # Those of the last reply.
+    done_ids: dict[int, set[int]] = dataclasses.field(default_factory=dict)  # Ended ones that did not expire.
     reads_freed_tags: bool = False
     wake_on_done: bool = False
     claims_shares: bool = False
@@ -142,6 +143,7 @@ class Notices:
         for claim_id in events.done_claim_ids:
             for watcher in self._claims[shard].get_watchers(claim_id):
                 watcher.ended_ids.setdefault(shard, set()).add(claim_id)
+                watcher.done_ids.setdefault(shard, set()).add(claim_id)
                 if watcher.has_notices():
                     watcher.changed.notify_waiters()
         if events.expired_claim_ids:
@@ -186,6 +188,7 @@ class Notices:
         if watcher.poll_count == poll_count:
             watcher.reported_ids, watcher.ended_ids = watcher.ended_ids, {}
             notices.ended_claim_ids |= {shard: sorted(ids) for shard, ids in watcher.reported_ids.items()}
+            notices.done_claim_ids = {shard: sorted(ids) for shard, ids in watcher.done_ids.items()}
             notices.is_incomplete = self._is_incomplete()
             notices.sharing_hints, watcher.sharing_hints = watcher.sharing_hints, b""
             for shard in watcher.claim_counts if watcher.wake_on_done else ():
@@ -353,8 +356,9 @@ class Notices:
         if claim_ids:
             self._claims[shard].remove_claims(watcher, claim_ids)
             self._count_claims(watcher, shard, -len(claim_ids))
-            if ended_ids := watcher.ended_ids.pop(shard, set()) - claim_ids:
-                watcher.ended_ids[shard] = ended_ids
+            for ids_by_shard in (watcher.ended_ids, watcher.done_ids):
+                if remaining_ids := ids_by_shard.pop(shard, set()) - claim_ids:
+                    ids_by_shard[shard] = remaining_ids
 
     def _remove_all_claims(self, watcher: _Watcher) -> None:
         watcher.poll_number = None

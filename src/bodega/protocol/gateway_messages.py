@@ -23,6 +23,8 @@ class RecordNotices(msgspec.Struct):
     # position at or after the last such acceptance. An answer with a lower position is outdated.
     reduced_claims: dict[int, dict[int, int]] = {}
     has_demand: bool = False  # An idle client waits for a claim of `surplus_session_id`.
+    # Those of `ended_claim_ids` that became done. It is a hint, which `force-recovery` can make wrong.
+    done_claim_ids: dict[int, list[int]] = {}
 
 
 class WatchRecords(Request[RecordNotices]):

@@ -51,6 +51,7 @@ _MAX_SLACK_SECONDS = 4.0  # More would save the servers nothing, and delay passi
 _NOTICE_DELAY_SECONDS = 0.2
 # From this fraction of duplicates among recent claims, a claim first searches the backlog for its others.
 _MIN_DUPLICATE_FRACTION = 1 / 8
+_MAX_RECHECK_DELAY_SECONDS = 30.0  # Of outdated records, if only the member's counts depend on the answer.
 
 
 class Choice(NamedTuple):
@@ -304,6 +305,7 @@ class Claimer:
             tasks.create_task(self._decline_identical_rows())
             tasks.create_task(self._done_sweep.run(lambda: self._list_next_shards().tolist()))
             tasks.create_task(self._share.run())
+            tasks.create_task(self._recheck_outdated_records(tasks))
             while True:
                 await self._backlog.changed.wait_until(self._choose_claim)
                 while choice := self._choose_claim():
@@ -319,13 +321,48 @@ class Claimer:
         call = self._add_call(stage, shard, entries.take(sort_by_tag(entries)), slack_seconds)
         tasks.create_task(self._claim_entries(call, self._backlog.search_counts[shard], slack_seconds))
 
+    async def _recheck_outdated_records(self, tasks: asyncio.TaskGroup) -> None:
+        """Claim the contested records that are probably done, with about one request per shard for all."""
+        contested, changed = self._watcher.contested, self._backlog.changed
+
+        def list_shards() -> list[int]:
+            return [shard for shard in contested.outdated_shards if not self.calls.stalled_call_counts[shard]]
+
+        while True:
+            await changed.wait_until(list_shards)
+            await changed.wait_until(self._is_waiting_for_recheck, _MAX_RECHECK_DELAY_SECONDS)
+            slack_seconds = 0.0 if self._is_waiting_for_recheck() else _MAX_SLACK_SECONDS
+            while True:
+                await changed.wait_until(lambda: self._may_claim() and not self._choose_claim())
+                if not (shards := list_shards()):
+                    break
+                entries = contested.pop_outdated_entries(shard := min(shards))
+                entries = entries.take(sort_by_tag(entries))
+                for start in range(0, len(entries), MAX_CLAIM_TAGS):
+                    call = self._add_call(
+                        Stage.FREED, shard, entries[start : start + MAX_CLAIM_TAGS], slack_seconds
+                    )
+                    tasks.create_task(self._claim_entries(call, -1, slack_seconds))
+
+    def _is_waiting_for_recheck(self) -> bool:
+        """A client with a record that is certainly not done cannot end, whatever the other answers are."""
+        watcher = self._watcher
+        return (
+            watcher.record_count >= self._settings.max_contested_record_count
+            or self._minimum_size.is_blocking(self.hot_queue)
+            or (watcher.is_client_idle and watcher.contested.is_every_claim_outdated)
+        )
+
+    def _may_claim(self) -> bool:
+        return bool(
+            self.max_update_records
+            and self.calls.active_call_count < self._settings.max_claims_in_flight
+            and self.session.is_lease_valid
+        )
+
     def _choose_claim(self) -> Choice | None:
         """Return the next claim, if one is due."""
-        if (
-            not self.max_update_records
-            or self.calls.active_call_count >= self._settings.max_claims_in_flight
-            or not self.session.is_lease_valid
-        ):
+        if not self._may_claim():
             return None
         if choice := self._choose_takeover():
             return choice

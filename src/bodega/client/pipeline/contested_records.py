@@ -10,10 +10,10 @@ import numpy.typing as npt
 
 from bodega.client.pipeline.backlog import Backlog, Stage
 from bodega.client.pipeline.record_queue import Entries, decode_entries
+from bodega.protocol.limits import MAX_CLAIM_TAGS
 
 # A shard that `force-recovery` has rolled back never reports the end of the claims that it has lost.
 _MAX_ANSWER_AGE_SECONDS = 600.0
-_MAX_OUTDATED_CLAIMS_PER_POLL = 128  # A takeover then queues behind few records.
 
 
 class _Answer(NamedTuple):
@@ -28,19 +28,29 @@ class _ShardRecords:
     entries: bytearray = dataclasses.field(default_factory=bytearray)
     claim_ids: bytearray = dataclasses.field(default_factory=bytearray)  # One uint64 per entry.
     answers: dict[int, _Answer] = dataclasses.field(default_factory=dict)  # By claim id.
+    outdated_ids: set[int] = dataclasses.field(default_factory=set)  # Some of their records may be done.
+    done_ids: set[int] = dataclasses.field(default_factory=set)  # Outdated ones that are no longer watched.
 
 
 class ContestedRecords:
-    """A record leaves for `Stage.FREED` when its answer may have changed, and is not claimed before that."""
+    """A record leaves for `Stage.FREED` when its claim may have expired, and is not claimed before that.
+
+    A record that may have become done is *outdated*. Nobody waits for its next claim, which only confirms that.
+    """
 
     def __init__(self, backlog: Backlog) -> None:
         self.record_count = 0
         self._backlog = backlog
         self._shards: dict[int, _ShardRecords] = {}  # Only those that have records.
+        self.outdated_shards: set[int] = set()
+
+    @property
+    def is_every_claim_outdated(self) -> bool:
+        return all(len(records.outdated_ids) == len(records.answers) for records in self._shards.values())
 
     def iter_claim_ids(self) -> Iterator[tuple[int, Collection[int]]]:
-        """Yield each shard with its distinct claim ids. The caller may requeue claims meanwhile."""
-        return ((shard, records.answers.keys()) for shard, records in list(self._shards.items()))
+        """Yield each shard with its watched claim ids. The caller may requeue claims meanwhile."""
+        return ((shard, r.answers.keys() - r.done_ids) for shard, r in list(self._shards.items()))
 
     def add_entries(
         self, shard: int, entries: Entries, claim_ids: npt.NDArray[np.uint64], ledger_position: int
@@ -59,13 +69,33 @@ class ContestedRecords:
         return len(records.answers) > known_count
 
     def requeue_claims(self, shard: int, claim_ids: Collection[int]) -> None:
-        records = self._shards.get(shard)
-        if records is None or not (known_ids := [key for key in set(claim_ids) if key in records.answers]):
-            return
-        is_requeued = np.isin(np.frombuffer(records.claim_ids, "<u8"), np.array(known_ids, "<u8"))
-        for claim_id in known_ids:
-            del records.answers[claim_id]
-        self._backlog.append_entries(Stage.FREED, shard, self._remove_selected_entries(shard, is_requeued))
+        if (records := self._shards.get(shard)) and (known_ids := records.answers.keys() & set(claim_ids)):
+            self._backlog.append_entries(Stage.FREED, shard, self._remove_claims(shard, known_ids))
+
+    def mark_done_claims(self, shard: int, claim_ids: Collection[int]) -> None:
+        if records := self._shards.get(shard):
+            records.done_ids |= records.answers.keys() & set(claim_ids)
+            self._mark_outdated(shard, records.done_ids)
+
+    def mark_reduced_claims(self, reduced_claims: Mapping[int, Mapping[int, int]]) -> None:
+        """See `RecordNotices.reduced_claims`. A record may be done long before the rest of its claim is."""
+        min_time = asyncio.get_running_loop().time() - _MAX_ANSWER_AGE_SECONDS
+        for shard, records in self._shards.items():
+            positions = reduced_claims.get(shard, {})
+            outdated_ids = {
+                claim_id
+                for claim_id, answer in records.answers.items()
+                if answer.ledger_position < positions.get(claim_id, 0) or answer.time < min_time
+            }
+            self._mark_outdated(shard, outdated_ids)
+
+    def pop_outdated_entries(self, shard: int) -> Entries:
+        """Remove the records of whole claims, at least one, and otherwise at most MAX_CLAIM_TAGS."""
+        records = self._shards[shard]
+        claim_ids, counts = np.unique(np.frombuffer(records.claim_ids, "<u8"), return_counts=True)
+        is_outdated = np.isin(claim_ids, np.array(list(records.outdated_ids), "<u8"))
+        claim_count = max(1, counts[is_outdated].cumsum().searchsorted(MAX_CLAIM_TAGS, "right"))
+        return self._remove_claims(shard, set(claim_ids[is_outdated][:claim_count].tolist()))
 
     def remove_entries(self, select_entries: Callable[[Entries], npt.NDArray[np.bool_]]) -> Entries:
         """Remove and return the selected records, which the caller claims again."""
@@ -74,8 +104,27 @@ class ContestedRecords:
             if (is_selected := select_entries(decode_entries(records.entries))).any():
                 removed.append(self._remove_selected_entries(shard, is_selected))
                 claim_ids = np.unique(np.frombuffer(records.claim_ids, "<u8")).tolist()
-                records.answers = {claim_id: records.answers[claim_id] for claim_id in claim_ids}
+                self._forget_claims(shard, records, records.answers.keys() - claim_ids)
         return np.concatenate(removed)
+
+    def _mark_outdated(self, shard: int, claim_ids: set[int]) -> None:
+        if not claim_ids <= (outdated_ids := self._shards[shard].outdated_ids):
+            outdated_ids |= claim_ids
+            self.outdated_shards.add(shard)
+            self._backlog.changed.notify_waiters()
+
+    def _remove_claims(self, shard: int, claim_ids: set[int]) -> Entries:
+        self._forget_claims(shard, records := self._shards[shard], claim_ids)
+        is_selected = np.isin(np.frombuffer(records.claim_ids, "<u8"), np.array(list(claim_ids), "<u8"))
+        return self._remove_selected_entries(shard, is_selected)
+
+    def _forget_claims(self, shard: int, records: _ShardRecords, claim_ids: set[int]) -> None:
+        for claim_id in claim_ids:
+            del records.answers[claim_id]
+        records.outdated_ids -= claim_ids
+        records.done_ids -= claim_ids
+        if not records.outdated_ids:
+            self.outdated_shards.discard(shard)
 
     def _remove_selected_entries(self, shard: int, is_selected: npt.NDArray[np.bool_]) -> Entries:
         records = self._shards[shard]
@@ -86,17 +135,3 @@ class ContestedRecords:
             del self._shards[shard]
         self.record_count -= int(np.count_nonzero(is_selected))
         return entries.compress(is_selected)
-
-    def requeue_outdated_claims(self, reduced_claims: Mapping[int, Mapping[int, int]]) -> None:
-        """See `RecordNotices.reduced_claims`. A record may be done long before the rest of its claim is."""
-        min_time = asyncio.get_running_loop().time() - _MAX_ANSWER_AGE_SECONDS
-        remaining_count = _MAX_OUTDATED_CLAIMS_PER_POLL
-        for shard, records in list(self._shards.items()):
-            positions = reduced_claims.get(shard, {})
-            outdated_ids = [
-                claim_id
-                for claim_id, answer in records.answers.items()
-                if answer.ledger_position < positions.get(claim_id, 0) or answer.time < min_time
-            ][:remaining_count]
-            remaining_count -= len(outdated_ids)
-            self.requeue_claims(shard, outdated_ids)

@@ -48,7 +48,7 @@ class ClaimWatcher:
         self._shared_fingerprints = [bytearray() for _ in range(backlog.shard_count)]
         self._freed_search = FreedSearch(backlog)
         self._polls: list[asyncio.Task[None]] = []
-        self._is_client_idle = False
+        self.is_client_idle = False
         self._is_poll_stale = False  # The newest poll lacks some claims, wake_on_done or the surplus session.
         self._incomplete_count = 0  # Of consecutive replies. Each is followed by a poll of another gateway.
 
@@ -65,9 +65,9 @@ class ClaimWatcher:
 
     def set_client_idle(self, is_idle: bool) -> None:
         """An idle client is also notified at once of claims that ended by becoming done."""
-        if is_idle and not self._is_client_idle and self.record_count:
+        if is_idle and not self.is_client_idle and self.record_count:
             self._mark_poll_stale()
-        self._is_client_idle = is_idle
+        self.is_client_idle = is_idle
 
     def watch_demand(self, session_id: int) -> None:
         """Report demand for the claims of `session_id` from now on; with 0, of no session."""
@@ -126,7 +126,7 @@ class ClaimWatcher:
         return WatchRecords(
             self._watcher_id,
             _encode_difference(self._watched_ids, previous_ids),
-            self._is_client_idle,
+            self.is_client_idle,
             self._freed_positions.tobytes() if self._has_unasked_records() else b"",
             _WAIT_SECONDS,
             self._poll_number,
@@ -149,9 +149,10 @@ class ClaimWatcher:
             self._demand_time = asyncio.get_running_loop().time()
             self._backlog.changed.notify_waiters()
         for shard, claim_ids in notices.ended_claim_ids.items():
-            self.contested.requeue_claims(shard, claim_ids)
+            self.contested.mark_done_claims(shard, done_ids := notices.done_claim_ids.get(shard, []))
+            self.contested.requeue_claims(shard, set(claim_ids).difference(done_ids))
         if request.wake_on_done:
-            self.contested.requeue_outdated_claims(notices.reduced_claims)
+            self.contested.mark_reduced_claims(notices.reduced_claims)
         if sum(map(len, watched_ids.values())) == MAX_WATCHED_CLAIMS:
             for shard, contested_ids in self.contested.iter_claim_ids():
                 self.contested.requeue_claims(shard, set(contested_ids) - watched_ids.get(shard, set()))
