@@ -100,20 +100,25 @@ async def test_members_with_overlapping_remainders_finish_within_30_seconds(harn
     assert loop.time() - start_time < 30
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K873: they finish one at a time")
+@pytest.mark.parametrize(
+    ("record_counts", "shared_count", "timeout_seconds"), [((90, 90, 60, 25, 25, 8), 120, 30), ([90] * 12, 300, 60)]
+)
 @simulate(shard_count=4)
-async def test_members_that_have_trained_a_partial_remainder_finish_within_30_seconds(harness):
-    generator, shared = random.Random(1), create_texts(120)
+async def test_members_that_have_trained_a_partial_remainder_finish_soon(
+    harness, record_counts, shared_count, timeout_seconds
+):
+    generator, shared = random.Random(1), create_texts(shared_count)
 
     async def train_and_close(record_count):
         async with harness.create_client(generator.sample(shared, record_count)) as client:
             client._engine._minimum_size._has_trained_partial_remainder = True
-            await harness.train_all(client, 256, batch_size=10, step_seconds=0.5)
+            return await harness.train_all(client, 256, batch_size=10, step_seconds=0.5)
 
-    tasks = [asyncio.create_task(train_and_close(count)) for count in (90, 90, 60, 25, 25, 8)]
-    _, pending_tasks = await asyncio.wait(tasks, timeout=30)
+    tasks = [asyncio.create_task(train_and_close(count)) for count in record_counts]
+    _, pending_tasks = await asyncio.wait(tasks, timeout=timeout_seconds)
     await cancel_tasks(tasks)
     assert not pending_tasks
+    assert max(len(task.result()) for task in tasks) == 1
 
 
 @contextlib.asynccontextmanager

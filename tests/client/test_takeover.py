@@ -196,7 +196,7 @@ async def test_takeover_does_not_wait_for_the_recheck_of_all_contested_records(h
         return await claim_tags(*arguments, **options)
 
     monkeypatch.setattr(contested_records, "_MAX_ANSWER_AGE_SECONDS", 7)
-    monkeypatch.setattr(contested_records, "_MAX_OUTDATED_CLAIMS_PER_POLL", 1)
+    monkeypatch.setattr(contested_records, "MAX_CLAIM_TAGS", 10)
     held_texts, freed_texts = create_texts(600, "held"), create_texts(10, "freed")
     settings = {"claim_tag_count": 10, "max_claims_in_flight": 1}
     async with (

@@ -384,8 +384,11 @@ class Claimer:
         shard, in_flight_count = int(self._shard_order[order_index]), self.calls.active_record_count
         claimed_count = len(self.hot_queue) + in_flight_count
         win_count = self._share.count_claimable_records(shard, claimed_count)
-        if is_delayed and win_count < math.inf:
-            return None
+        if win_count < math.inf:
+            if (turn_count := self._minimum_size.count_records_in_turn(self.hot_queue, shard)) is not None:
+                return Choice(Stage.FREED, order_index, turn_count) if turn_count else None
+            if is_delayed:
+                return None
         if not self.exceeds_near_supply(freed_count + in_flight_count + self._recent_takeover_count):
             return Choice(Stage.FREED, order_index, freed_count)  # A delay would let all holders race.
         min_count: float = max(1, self.min_entry_count)

@@ -15,6 +15,7 @@ import random
 from collections.abc import Callable
 
 from bodega.client.pipeline.backlog import Backlog, Stage
+from bodega.client.pipeline.claim_turns import ClaimTurns
 from bodega.client.pipeline.record_queue import RecordQueue
 from bodega.client.pipeline.shard_calls import ShardCalls
 from bodega.client.pipeline.watcher import ClaimWatcher
@@ -69,12 +70,13 @@ class MinimumSize:
         self._release_count = 0  # Since the trainer began to wait.
         self._claim_timer: asyncio.TimerHandle | None = None
         self._is_claim_due = False
+        self._turns: ClaimTurns | None = None
         self._released_record_count = 0  # At the latest release.
         self._timeout_index = 0  # Of that release.
 
     def start_waiting(self, max_records: int) -> None:
         self.required_count = min(self._min_count, max_records)
-        self.is_waiting, self._release_count = True, 0
+        self.is_waiting, self._release_count, self._turns = True, 0, None
 
     def stop_waiting(self) -> None:
         self.is_waiting = False
@@ -116,12 +118,26 @@ class MinimumSize:
         )
         return len(hot_queue)
 
+    def count_records_in_turn(self, hot_queue: RecordQueue, shard: int) -> int | None:
+        """Return how many of the shard's freed records may be claimed, or None if no turn is needed.
+
+        Records that would be a second small update go to any other holder first.
+        """
+        freed_count = self._backlog.total_counts[Stage.FREED]
+        if not self._has_trained_partial_remainder or hot_queue.measure_size(freed_count) >= self.required_count:
+            return None
+        if not self.is_waiting:
+            return 0
+        if self._turns is None:
+            size_fraction = hot_queue.measure_size(freed_count + self._watcher.record_count) / self.required_count
+            self._turns = ClaimTurns(self._backlog, self._random, _MAX_CLAIM_DELAY_SECONDS, size_fraction)
+        return self._turns.count_due_records(shard)
+
     def delays_freed_claims(self, hot_queue: RecordQueue) -> bool:
         freed_count = self._backlog.total_counts[Stage.FREED]
         is_insufficient = freed_count and hot_queue.measure_size(freed_count) < self.required_count
-        if is_insufficient and self._has_trained_partial_remainder:
-            return True  # Any other holder goes first, since these would be a second small update.
-        if not (self.is_waiting and is_insufficient and self._watcher.record_count):
+        is_waiting = self.is_waiting and not self._has_trained_partial_remainder
+        if not (is_waiting and is_insufficient and self._watcher.record_count):
             if self._claim_timer:
                 self._claim_timer.cancel()
             self._claim_timer, self._is_claim_due = None, False
@@ -145,15 +161,19 @@ class MinimumSize:
             return self.is_blocking(hot_queue) and is_refused and not is_paused()
 
         def has_changed() -> bool:
-            return hot_queue.measure_size() != held_count or not self.is_waiting
+            # Members that have claimed in turn finish one after another, and each one's update is progress.
+            is_advancing = self._has_trained_partial_remainder and self._backlog.skipped_record_count != skipped_count
+            return hot_queue.measure_size() != held_count or is_advancing or not self.is_waiting
 
         while not self.is_release_due:
             await changed.wait_until(may_deadlock)
-            held_count = hot_queue.measure_size()
+            held_count, skipped_count = hot_queue.measure_size(), self._backlog.skipped_record_count
             is_unchanged = self._release_count and held_count == self._released_record_count
             index = min(self._timeout_index + 1, len(_RELEASE_TIMEOUTS_SECONDS) - 1) if is_unchanged else 0
             timeout_seconds = _RELEASE_TIMEOUTS_SECONDS[index]
-            await changed.wait_until(has_changed, timeout_seconds * (1 + self._rank_queue(hot_queue)))
+            if not self._has_trained_partial_remainder:  # Otherwise all release together, and claim in turn.
+                timeout_seconds *= 1 + self._rank_queue(hot_queue)
+            await changed.wait_until(has_changed, timeout_seconds)
             await changed.wait_until(lambda: has_changed() or may_deadlock())
             self.is_release_due = not has_changed()
         if not self._release_count:
