@@ -89,10 +89,27 @@ A quarter from the start is fastest, but divides the remainder of true mirrors, 
 Five other release timeouts, from 1 s up, changed nothing beyond the spread between seeds. A notice that tells done claims from expired ones, so that the former skip the claim's delay, gained up to 6 s and lost up to 5; it was removed.
 What remains is two or three release timeouts, with 12 members as with 30.
 
-Members that overlap again after their partial remainders still finish one at a time (K873). Six of them took 39 to 184 virtual seconds in 12 seeds, and 13 to 30 s in 8 seeds with that remainder unused.
-Limiting the release timeout to 20 s changed none of seven seeds. Ranking their delayed claims by the held count gave three of 30 members a second small update, and was not kept.
-
 With `decline_remainder` there is no partial remainder. Such a member declines its records as soon as the contested ones could not complete its minimum either.
+
+## After the partial remainder (K873)
+
+A member that had used its partial remainder claimed a few freed records only at the deadline, so that others could go first. When all waiters were such members, they all claimed at that instant and divided the records again.
+Each release was then fruitless, and its timeout grew to minutes. Allowing further partial remainders would end that, but would let a server divide a remainder into up to 16 small updates instead of two. It was not built.
+
+So these members still train one after another, and the aim is a chain without a cycle. Each claims all shards at once, at its own *turn* between 3 and 4.9 s after the expiry. Virtual seconds until all have finished, by seed, with 4 shards and 20 records/s:
+
+| Version | Six members, of 120 records | Twelve with 90 of 300 each; their training alone takes 15 s |
+|---|---|---|
+| Before | 39-184 in 12 seeds | |
+| Done claims no longer wait for the deadline | 16-174, and one over 200, in 6 | |
+| Delays ranked by the held count | 14-178 in 8 | Over 200 in 2 |
+| A fixed turn for each member, timed from each shard's notice, and a first release as soon as demand arrives | 12-27 in 6 | Over 120 in 2 |
+| One turn for all shards, since their notices are 0.1 s apart | 11-30 in 8 | 47, 106, and twice over 120 |
+| Another member's update restarts the release timeout, and all time out together | 12-35 in 8 | 25-26 in 4 |
+| **The same without the early release, which saves a rule** | 16-22, and one of 47, in 12 | 28-39 in 8 |
+
+The wrong guess was that the order of the claims is all that matters. Members at the end of a correct chain timed out, released, and so made new cycles. Two turns can still coincide, which costs another timeout and turn.
+With the partial remainder unused, the six members now take 6 to 9 s instead of 13 to 30, because records whose claim is done [no longer pass through the delay](passage-claims.md#done-claims).
 
 ## What remains
 

@@ -91,7 +91,7 @@ Reading at the grant would make every record cost the registries four times as m
 
 **The limit** is the smaller of the freed tags over the disk's random reads per second, and the leaders' buckets over its bandwidth. At 80 billion tags on nine servers, each leads about 80 GB of buckets.
 One victim with 90,000 claims then needs 10,000 reads per server, or 0.1 s. For 2,000 victims it is a scan: 27 s at 3 GB/s, and up to twice that for a tag that is freed just after a scan has begun.
-**At that size the 30 s are not met by calculation**, unless a server's disks read over 5 GB/s; with 3 GB/s they hold up to about 40 billion tags. [The last section](#a-design-for-80-billion-tags) has a design that holds there.
+**At that size the 30 s are not met by calculation**, unless a server's disks read over 5 GB/s; with 3 GB/s they hold up to about 40 billion tags. So a large index is now [read before the expiry](holder-cache.md).
 
 ## Delivery
 
@@ -122,23 +122,3 @@ The worst case remains a tag with unknown holders that are all dead: every survi
 
 Each survivor's 300 records lie on 67 shards, so the outage above causes about 130,000 claims of four or five tags. By a profile at a quarter of that size, they and their replication take most of the servers' time.
 The same profile found two costs of the search, which were removed but not measured by themselves. Each search scanned the memtable and described its thousands of chunks again, so searches now start 0.4 s apart and the descriptions are kept.
-
-## A design for 80 billion tags
-
-Nothing here is built; the figures are calculated from the table of reads above. A server leads 80 GB of buckets and 40 million open claims, and grants 11,000 tags per second. Half of the members free 20 million of its tags, over about 10 s.
-Its disk is taken to read 3 GB/s, or 100,000 blocks per second.
-
-| Design | Last holder found, after its expiry | Cost while nothing fails |
-|---|---|---|
-| Today: batches that each scan | Up to 54 s: a late tag waits for the running scan and then for its own | None |
-| A circular scan that tags can join | 27 s, and delivery takes 5 to 10 more | None |
-| Also start when a session has missed half of its lease | 12 s. A closed session gives no warning, and a short lease little. | A feed event for late renewals |
-| A circular scan of a second index, of the tags with later registrants | 5 to 9 s, and it grows with the overlap: mirrors double it. | Another copy of those entries, and a new file format. Tags of 0.6.0 and claims without a registration need the full scan. |
-| A bit in the filter for "has later registrants", and random reads for those | 67 s: a third of 20 million reads | None |
-| Scan for all open claims every 10 minutes | 33 s: a sixth of an hour's claims is newer than the last scan | 133 MB/s and 0.1 cores per server |
-| **Read the holders in the background after each grant** | No read | 11,000 reads per second, 0.07 cores and about 0.2 GB per server |
-
-Reading at the grant was rejected above because it would quadruple the registries' cost per record. That ratio is right, but at this size it is the wrong measure: the claim rate does not grow with the index, and the scan does.
-The 6.5 µs are 6% of the third target's goal of 110 CPU-s per million records. So the design is to choose by size. A leader whose process could scan its buckets in 10 s works as today.
-A larger one reads the holders of new grants once a second, keeps them beside the claim in memory, and adds a member whose registration finds the tag claimed. Nothing is replicated.
-A new leader fills that memory with one scan. So an outage within 27 s of an election would still wait for the scan, on the shards that changed their leader, unless that scan is circular and its results are delivered as they come.

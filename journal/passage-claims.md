@@ -71,7 +71,20 @@ The first change was the predicted one, and hardly moved the peak. Tracing the a
 **The servers' cost** is 1.6 times that of records with 6 shards and 2.6 times with 48 ([figures](../docs/performance/tagging.md#a-run-of-passages)); the goal is 1.5. Tasks of 65,536 did not help: 33 and 37 µs against 11 with 48 shards, before the following change.
 In the simulator, four mirrors on 24 shards sent 7,298 claims, where records need 393. Of those, 5,081 belonged to rounds of freed passages, mostly of one document each, because a round's size was counted in freed passages but spent in whole documents. Taking those together left 4,709.
 The limit of this design is about 1,300: a request per shard and round. Each update also makes a log entry on every shard, 720 here against 63. Many members share those rounds of replication, but not the requests; that was not measured.
-A miss that grows with the shards can only be removed by rounds that grow with them, which mirrors would pay for in hoarding. Notices that tell done claims from expired ones would remove about half of today's requests.
+A miss that grows with the shards can only be removed by rounds that grow with them, which mirrors would pay for in hoarding.
+
+## Done claims
+
+`python -m benchmarks.passage_requests` simulates four mirrors of 102,000 passages on 24 shards. Of its 4,439 claim requests, 2,556 belonged to rounds of freed passages, and won nothing: a notice did not say whether a claim was done or had expired.
+Each such round also took the stretch's other contested passages, lost their leader, and claimed them again after the deferral.
+
+| Option | Verdict |
+|---|---|
+| Trust a notice that says "done" | No request at all. But it has no history mark, and a shard that `force-recovery` has rolled back reports a lost claim as done. The record would be skipped, against P3. |
+| Confirm with `LookUpTags` or `RegisterTags` | The first has no mark. The second writes a log entry for a record that is not done, and neither names its claim. |
+| **Confirm with a plain claim per shard, late** | Chosen. A member with one record that is certainly not done cannot end, so it asks only once all of its claims are done or accepted in part. It also asks after 30 s, and at once if it waits for its minimum or has too many contested records. |
+
+That left 2,100 requests, against 373 for records, and the job took 23.2 virtual seconds instead of 26.4. Of those requests, 1,091 grant something, 564 are for leaders, and under 100 are the confirmations.
 
 ## What remains
 

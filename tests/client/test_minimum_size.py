@@ -101,7 +101,8 @@ async def test_members_with_overlapping_remainders_finish_within_30_seconds(harn
 
 
 @pytest.mark.parametrize(
-    ("record_counts", "shared_count", "timeout_seconds"), [((90, 90, 60, 25, 25, 8), 120, 30), ([90] * 12, 300, 60)]
+    ("record_counts", "shared_count", "timeout_seconds"),
+    [((90, 90, 60, 25, 25, 8), 120, 30), ([90] * 12, 300, 60)],
 )
 @simulate(shard_count=4)
 async def test_members_that_have_trained_a_partial_remainder_finish_soon(

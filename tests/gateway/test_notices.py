@@ -83,6 +83,7 @@ def test_done_claim_wakes_only_watchers_that_asked():
         assert not other_poll.done()
         gateway.stream_expiries([8])
         assert (await asyncio.wait_for(other_poll, 1)).ended_claim_ids == {0: [7, 8]}
+        assert other_poll.result().done_claim_ids == {0: [7]}
 
     run_with_gateway(run_scenario)
 

@@ -167,10 +167,7 @@ def test_random_history_notifies_exactly_the_registrants_and_maybe_the_claimer(t
                 won = [n for n, state in zip(numbers, result.states, strict=True) if state == TagState.WON]
                 open_numbers[member].update(zip(result.offsets, won, strict=True))
             elif action == "accept" and open_numbers[member]:
-                offsets = sorted(
-                    generator.sample(list(open_numbers[member]), 1) + [min(open_numbers[member])]
-                )
-                for offset in set(offsets):
+                for offset in {generator.choice(list(open_numbers[member])), min(open_numbers[member])}:
                     await harness.accept_update(session_ids[member], (offset, offset + 1))
                     del open_numbers[member][offset]
             elif action == "expire":

@@ -56,7 +56,8 @@ def _swap_halves(pairs: WordArray) -> WordArray:
 def _list_open_offsets(claims: list[Claim]) -> _OffsetArray:
     counts = np.array([claim.tag_count for claim in claims], np.int64)
     shifts = np.array([claim.first_offset for claim in claims], np.int64) - (counts.cumsum() - counts)
-    offsets = np.repeat(shifts.astype(np.uint32), counts) + np.arange(counts.sum(), dtype=np.uint32)
+    offsets: _OffsetArray = np.repeat(shifts.astype(np.uint32), counts)
+    offsets += np.arange(len(offsets), dtype=np.uint32)
     if not any(claim.open_mask for claim in claims):
         return offsets
     masks = b"".join(claim.open_mask or b"\x01" * claim.tag_count for claim in claims)

@@ -72,7 +72,7 @@ class MemoryBudget:
         self._has_warned = False
 
     def estimate_takeover_read_bytes(self) -> int:
-        """Return what the leaders would read to find the registrants of all of their claimed or freed tags."""
+        """Return what the leaders would read to find the registrants of their claimed or freed tags."""
         byte_count = 0
         for storage in (r.storage for r in self.replicas if r.get_role() is ReplicaRole.LEADER):
             log = storage.expiry_log

@@ -35,7 +35,7 @@ class _ShardRecords:
 class ContestedRecords:
     """A record leaves for `Stage.FREED` when its claim may have expired, and is not claimed before that.
 
-    A record that may have become done is *outdated*. Nobody waits for its next claim, which only confirms that.
+    A record that may have become done is *outdated*. Its next claim only confirms that, so it can wait.
     """
 
     def __init__(self, backlog: Backlog) -> None:

@@ -124,12 +124,17 @@ class MinimumSize:
         Records that would be a second small update go to any other holder first.
         """
         freed_count = self._backlog.total_counts[Stage.FREED]
-        if not self._has_trained_partial_remainder or hot_queue.measure_size(freed_count) >= self.required_count:
+        if (
+            not self._has_trained_partial_remainder
+            or hot_queue.measure_size(freed_count) >= self.required_count
+        ):
             return None
         if not self.is_waiting:
             return 0
         if self._turns is None:
-            size_fraction = hot_queue.measure_size(freed_count + self._watcher.record_count) / self.required_count
+            size_fraction = (
+                hot_queue.measure_size(freed_count + self._watcher.record_count) / self.required_count
+            )
             self._turns = ClaimTurns(self._backlog, self._random, _MAX_CLAIM_DELAY_SECONDS, size_fraction)
         return self._turns.count_due_records(shard)
 
@@ -162,7 +167,9 @@ class MinimumSize:
 
         def has_changed() -> bool:
             # Members that have claimed in turn finish one after another, and each one's update is progress.
-            is_advancing = self._has_trained_partial_remainder and self._backlog.skipped_record_count != skipped_count
+            is_advancing = (
+                self._has_trained_partial_remainder and self._backlog.skipped_record_count != skipped_count
+            )
             return hot_queue.measure_size() != held_count or is_advancing or not self.is_waiting
 
         while not self.is_release_due:
