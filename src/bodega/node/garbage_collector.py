@@ -12,7 +12,8 @@ import time
 from bodega.runtime.batch_interval import compute_batch_delay
 
 _YOUNG_INTERVAL_SECONDS = 0.1
-_QUIET_FACTOR = 5  # A process that uses less than 1/5 of a core collects 5 times less often.
+# A process that uses less than 1/N of a core collects N times less often, so no collection has more work.
+_QUIET_FACTORS = (1, 5, 20)
 _YOUNG_COLLECTIONS_PER_CHECK = 20
 _FULL_COLLECTION_GROWTH = 1.75  # Of the allocated block count, over its minimum since the last one.
 
@@ -25,11 +26,12 @@ async def run_garbage_collector() -> None:
     interval_seconds = _YOUNG_INTERVAL_SECONDS
     while True:
         for _ in range(_YOUNG_COLLECTIONS_PER_CHECK):
-            start_cpu_seconds = time.thread_time()
+            start_time, start_cpu_seconds = time.monotonic(), time.thread_time()
             # With a Raft tick, but not at the end of a batch interval, when the most objects are alive.
             await asyncio.sleep(compute_batch_delay(time.time() + _YOUNG_INTERVAL_SECONDS, interval_seconds))
-            is_quiet = _QUIET_FACTOR * (time.thread_time() - start_cpu_seconds) < interval_seconds
-            interval_seconds = _YOUNG_INTERVAL_SECONDS * (_QUIET_FACTOR if is_quiet else 1)
+            core_fraction = (time.thread_time() - start_cpu_seconds) / (time.monotonic() - start_time)
+            factor = max((factor for factor in _QUIET_FACTORS if factor * core_fraction < 1), default=1)
+            interval_seconds = _YOUNG_INTERVAL_SECONDS * factor
             gc.collect(0)
         block_count = sys.getallocatedblocks()
         if block_count > _FULL_COLLECTION_GROWTH * min_block_count:

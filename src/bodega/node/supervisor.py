@@ -23,6 +23,7 @@ from bodega.protocol.config import NodeConfig
 from bodega.protocol.errors import BodegaError, InputError
 from bodega.runtime.config_file import read_config_file, write_config_file
 from bodega.runtime.paths import match_paths, path_exists
+from bodega.runtime.waiting import ChangeSignal
 
 logger = logging.getLogger(__name__)
 
@@ -215,7 +216,8 @@ class Supervisor:
     def __init__(
         self, node_directories: Iterable[Path], list_candidates: Callable[[], Iterable[Path]] = list
     ) -> None:
-        self._terminated = asyncio.Event()
+        self._is_terminated = False
+        self._signal_received = ChangeSignal()
         self._list_candidates = list_candidates
         self._children: list[_Child] = []
         for directory in node_directories:
@@ -244,18 +246,28 @@ class Supervisor:
         loop = asyncio.get_running_loop()
         loop.add_signal_handler(signal.SIGHUP, self._reload_processes)
         for signal_number in (signal.SIGTERM, signal.SIGINT):
-            loop.add_signal_handler(signal_number, self._terminated.set)
+            loop.add_signal_handler(signal_number, self._request_termination)
+        loop.add_signal_handler(signal.SIGCHLD, self._signal_received.notify_waiters)
         try:
-            while not self._terminated.is_set():
-                self._adopt_started_nodes()
+            while not self._is_terminated:
                 self._check_children()
-                await asyncio.sleep(POLL_SECONDS)
+                # SIGCHLD reports only the exits of this process's own children.
+                needs_polling = any(child.pid is None for child in self._children)
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(POLL_SECONDS if needs_polling else _ROTATION_INTERVAL_SECONDS):
+                        await self._signal_received.wait_for_change()
+                self._adopt_started_nodes()
         finally:
             terminate_pids(
                 pid for child in self._children for pid in (child.pid, child.process.read_local_pid())
             )
 
+    def _request_termination(self) -> None:
+        self._is_terminated = True
+        self._signal_received.notify_waiters()
+
     def _reload_processes(self) -> None:
+        self._adopt_started_nodes()
         for child in self._children:
             child.process.send_signal(signal.SIGHUP)
 

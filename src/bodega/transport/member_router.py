@@ -253,6 +253,10 @@ class MemberRouter(Router):
     def _get_link_transfer_time(self) -> float:
         return max((a.channel.slow_transfer_time for a in self._attempts.values()), default=-math.inf)
 
+    def _get_first_check_time(self, attempt: Attempt) -> float:
+        """The checks also measure the event loop's lag, and watch connections that are still opening."""
+        return attempt.start_time
+
     def _check_peer(self, call: FutureCall, attempt: Attempt, now: float) -> None:
         queued_seconds = call.progress_time - attempt.start_time
         if attempt.store and queued_seconds >= _MIN_REPORTED_WAIT_SECONDS and now >= self._wait_warning_time:

@@ -79,6 +79,7 @@ class Router:
         self._monitor = PeerMonitor(self.health, self._find_channel, self._list_open_channels)
         self._attempts: dict[FutureCall, Attempt] = {}
         self._check_timer: asyncio.TimerHandle | None = None
+        self._check_time = 0.0  # Of `_check_timer`.
         self._leaders: dict[str, str] = {}
         self._refresh_task: asyncio.Task[None] | None = None
         self._next_refresh_time = -math.inf
@@ -401,8 +402,7 @@ class Router:
             if is_reported
             else (),
         )
-        if self._check_timer is None:
-            self._check_timer = channel.loop.call_later(CHECK_INTERVAL_SECONDS, self._check_attempts)
+        self._schedule_check(self._get_first_check_time(self._attempts[call]))
 
         def finish_attempt(reply: asyncio.Future[Any]) -> None:
             channel.forget_call(call_id)
@@ -429,10 +429,8 @@ class Router:
 
     def _check_attempts(self) -> None:
         """One timer serves all calls."""
-        loop = asyncio.get_running_loop()
-        now = loop.time()
-        if self._check_timer is not None:
-            self.health.record_loop_lag(now - self._check_timer.when())
+        now = asyncio.get_running_loop().time()
+        self.health.record_loop_lag(now - self._check_time)
         self._check_timer = None
         link_time = self._get_link_transfer_time()
         for call, attempt in list(self._attempts.items()):
@@ -459,8 +457,28 @@ class Router:
                 call.fail(error)
             elif not call.future.done():
                 self._check_peer(call, attempt, now)
-        if self._attempts and self._check_timer is None and not self._is_closed:
-            self._check_timer = loop.call_later(CHECK_INTERVAL_SECONDS, self._check_attempts)
+        if self._attempts and not self._is_closed:
+            self._schedule_check(min(map(self._get_first_check_time, self._attempts.values())))
+
+    def _get_first_check_time(self, attempt: Attempt) -> float:
+        """Return the time before which a check cannot affect `attempt`. Every process has a long poll."""
+        if attempt.store:  # A report about the store ends it at any time.
+            return attempt.start_time
+        return attempt.due_time + min(attempt.timeout_seconds, CHECK_INTERVAL_SECONDS)
+
+    def _schedule_check(self, min_time: float) -> None:
+        """Checks are whole intervals apart. Those before `min_time` are skipped, unless already scheduled."""
+        loop = asyncio.get_running_loop()
+        if self._check_timer is None:
+            self._check_time = loop.time() + CHECK_INTERVAL_SECONDS
+            interval_count = math.ceil((min_time - self._check_time) / CHECK_INTERVAL_SECONDS - 1e-6)
+            self._check_time += max(0, interval_count) * CHECK_INTERVAL_SECONDS
+        elif interval_count := max(0, int((self._check_time - max(min_time, loop.time())) / CHECK_INTERVAL_SECONDS)):
+            self._check_timer.cancel()
+            self._check_time -= interval_count * CHECK_INTERVAL_SECONDS
+        else:
+            return
+        self._check_timer = loop.call_at(self._check_time, self._check_attempts)
 
     def _has_better_store(self, attempt: Attempt, now: float) -> bool:
         """A store confirms its queued calls unless its disk hangs, so on a slow one they never time out."""
