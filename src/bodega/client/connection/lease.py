@@ -13,6 +13,7 @@ from bodega.protocol.errors import BodegaError, NoProgressError, OutcomeUnknownE
 from bodega.protocol.ledger_messages import MAX_CLOCK_DRIFT, Lease, RenewSession
 from bodega.protocol.model.backlog_reports import BacklogReport
 from bodega.protocol.versions import RELEASE
+from bodega.runtime.batch_interval import BATCH_INTERVAL_SECONDS, compute_batch_delay
 from bodega.transport.router import Router
 
 LEASE_STATE_BYTES = 64
@@ -22,6 +23,8 @@ EVENT_LOOP_RENEWAL_FRACTION = 0.2
 PROCESS_RENEWAL_FRACTION = 0.3
 _RETRY_FRACTION = 0.03
 _SLACK_FRACTION = 1 / 30  # Of a renewal that is on time. A gateway holds it for at most half of that.
+_BATCH_LEAD_SECONDS = 0.2  # From a renewal to the end of its batch interval: the time for the member's link.
+_MAX_POSTPONEMENT_SECONDS = 0.1  # Without it, a timer's error would advance a renewal by a whole interval.
 _MIN_ATTEMPT_SECONDS = 0.3  # A renewal waits for the ledger's next tick.
 _MAX_LEDGER_MS_PER_SECOND = 1000 * (1 + MAX_CLOCK_DRIFT)
 
@@ -119,6 +122,15 @@ class LeaseState:
         self._own_send_time = max(self._own_send_time, send_time)
 
 
+def _align_renewal_delay(delay_seconds: float, unix_time: float) -> float:
+    """Move a renewal to shortly before the end of a batch interval, when the gateway forwards it anyway.
+
+    The renewals of all members then reach a gateway together and share its wake-ups (journal/idle-cost.md).
+    """
+    min_delay_seconds = delay_seconds + _MAX_POSTPONEMENT_SECONDS - BATCH_INTERVAL_SECONDS
+    return min_delay_seconds + compute_batch_delay(unix_time + min_delay_seconds + _BATCH_LEAD_SECONDS)
+
+
 async def renew_lease(
     router: Router,
     lease: LeaseState,
@@ -138,6 +150,7 @@ async def renew_lease(
     """
     loop = asyncio.get_running_loop()
     lease_seconds = lease.lease_seconds
+    is_batched = _SLACK_FRACTION * lease_seconds >= 2 * BATCH_INTERVAL_SECONDS
     refusal: asyncio.Future[BodegaError] = loop.create_future()
 
     async def attempt_renewal(slack_seconds: float) -> None:
@@ -164,6 +177,8 @@ async def renew_lease(
         while not refusal.done():
             age_seconds = max(lease.age_seconds, lease.reply_age_seconds if needs_replies else 0.0)
             delay_seconds = renewal_fraction * lease_seconds - age_seconds
+            if is_batched:
+                delay_seconds = _align_renewal_delay(delay_seconds, router.runtime.get_unix_time())
             if delay_seconds < 0.001:
                 is_on_time = -delay_seconds < _RETRY_FRACTION * lease_seconds
                 slack_seconds = _SLACK_FRACTION * lease_seconds if is_on_time else 0.0
