@@ -8,6 +8,7 @@ import asyncio
 import collections
 import contextlib
 import socket
+import struct
 import sys
 import threading
 from collections.abc import Iterable, Iterator
@@ -24,6 +25,10 @@ _SCRATCH_BYTES = 2**20 + 2**10  # A chunk with its frame. A connection moves one
 # SLOW_TRANSFER_SECONDS. Otherwise each packet of a member's link would wake the event loop.
 _MAX_LOW_WATER_BYTES = 2**20 if sys.platform == "linux" else 1
 _POLL_INTERVAL_SECONDS = 0.1
+_MIN_PIECE_BYTES = 2**15
+_SO_MEMINFO = 55
+_SEND_MEMORY = struct.Struct("12xI4xI")  # Linux's SK_MEMINFO_SNDBUF and SK_MEMINFO_WMEM_QUEUED.
+_PAYLOAD_FRACTION = 0.98  # Of a send buffer, which also counts the kernel's own structures.
 _HIGH_WATER_BYTES = 2**16
 _MAX_QUEUED_FRAMES = 1024  # Four times the calls that a connection may have, so its peer is not reading.
 
@@ -123,7 +128,7 @@ class BulkTransport(asyncio.Transport):
     def _send_piece(self) -> None:
         piece = self._unsent_piece or next(self._pieces, memoryview(b""))
         if not piece and self._frames:
-            self._pieces = self._encoder.iter_pieces(self._frames, self._send_scratch)
+            self._pieces = self._encoder.iter_pieces(self._frames, self._send_scratch, self._count_free_bytes)
             piece = next(self._pieces)
         if piece:
             try:
@@ -140,6 +145,13 @@ class BulkTransport(asyncio.Transport):
         if not self._unsent_byte_count:
             self._pieces = iter(())  # The generator retains its frame.
         self._update_flow_control()
+
+    def _count_free_bytes(self) -> int:
+        """Return how much the socket probably takes now. The rest of a larger piece would need a copy."""
+        if self._unsent_byte_count <= _MIN_PIECE_BYTES or sys.platform != "linux":
+            return _SCRATCH_BYTES
+        limit, used = _SEND_MEMORY.unpack(self._socket.getsockopt(socket.SOL_SOCKET, _SO_MEMINFO, _SEND_MEMORY.size))
+        return max(_MIN_PIECE_BYTES, int(_PAYLOAD_FRACTION * (limit - used)))
 
     def _update_flow_control(self) -> None:
         if self._is_waiting_to_send != bool(self._unsent_byte_count):

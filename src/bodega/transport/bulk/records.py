@@ -10,7 +10,8 @@ import collections
 import hmac
 import itertools
 import struct
-from collections.abc import Iterator
+import sys
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 from cryptography.exceptions import InvalidTag
@@ -75,20 +76,29 @@ class RecordEncoder:
     def __init__(self, connection_key: bytes, is_from_store: bool) -> None:
         self._ciphers = _iter_ciphers(connection_key, is_from_store)
 
-    def iter_pieces(self, frames: collections.deque[BlobData], scratch: memoryview) -> Iterator[memoryview]:
+    def iter_pieces(
+        self,
+        frames: collections.deque[BlobData],
+        scratch: memoryview,
+        get_max_bytes: Callable[[], int] = lambda: sys.maxsize,
+    ) -> Iterator[memoryview]:
         """Take `frames` until none is left, and yield their records in pieces.
 
         Each piece is encrypted into `scratch` when it is requested. Records share a piece, because every
-        system call may wake the receiver and a relay.
+        system call may wake the receiver and a relay. `get_max_bytes` limits the piece that is requested.
         """
-        length, capacity = 0, len(scratch) - TAG_BYTES
+
+        def compute_capacity() -> int:
+            return min(len(scratch), get_max_bytes()) - TAG_BYTES
+
+        length, capacity = 0, compute_capacity()
         while frames:
             if (
                 length
                 and length + RECORD_HEADER.size + min(len(frames[0]), _MAX_SMALL_FRAME_BYTES) > capacity
             ):
                 yield scratch[:length]
-                length = 0
+                length, capacity = 0, compute_capacity()
             frame, cipher = frames.popleft(), next(self._ciphers)
             is_small = len(frame) <= min(_MAX_SMALL_FRAME_BYTES, capacity - RECORD_HEADER.size)
             if is_small and not isinstance(frame, BufferList):
@@ -108,7 +118,7 @@ class RecordEncoder:
                 while part:
                     if length == capacity:
                         yield scratch[:length]
-                        length = 0
+                        length, capacity = 0, compute_capacity()
                     byte_count = encryptor.update_into(part[: capacity - length], scratch[length:])
                     length, part = length + byte_count, part[byte_count:]
             encryptor.finalize()
