@@ -127,6 +127,14 @@ class Notices:
             shard: self._claims[shard].create_cursor(_MAX_CHECKS_PER_POLL // len(shards)) for shard in shards
         }
 
+    def needs_prompt_events(self, shards: list[int]) -> bool:
+        """Tell whether a member waits for other events of `shards` than the expiries that they push."""
+        return (
+            self.has_idle_watcher
+            or bool(self._surplus_watchers)
+            or any(self._claims[shard].has_questions for shard in shards)
+        )
+
     def list_surplus_sessions(self) -> tuple[int, ...]:
         return tuple(session_id for session_id, _ in self._surplus_watchers)
 

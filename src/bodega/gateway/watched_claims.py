@@ -33,6 +33,11 @@ class WatchedClaims(Generic[WatcherT]):
         self._ledger_position = 0
         self._hint_position = 0
 
+    @property
+    def has_questions(self) -> bool:
+        """Whether the next cursor may have claim ids to check or to demand."""
+        return bool(self._unchecked_ids or self._pending_ids or self._demanded_ids)
+
     def get_claim_ids(self, watcher: WatcherT) -> set[int]:
         return self._claim_ids.get(watcher, set())
 

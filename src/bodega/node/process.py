@@ -20,6 +20,7 @@ from pythonjsonlogger.msgspec import MsgspecFormatter
 
 from bodega.node.control import load_control_state
 from bodega.node.garbage_collector import run_garbage_collector
+from bodega.node.huge_pages import move_heap_to_huge_pages
 from bodega.node.layout import get_audit_directory, get_control_path, get_pid_path
 from bodega.node.monitoring import serve_monitoring
 from bodega.node.pid_file import lock_pid_file
@@ -105,6 +106,7 @@ async def serve_until_terminated(
         asyncio.get_running_loop().add_signal_handler(signal_number, terminated.set)
     async with serve_monitoring(server), asyncio.TaskGroup() as tasks:
         collector_task = tasks.create_task(run_garbage_collector())
+        huge_page_task = tasks.create_task(move_heap_to_huge_pages())
         server_task = tasks.create_task(server.run())
         renewal_task = tasks.create_task(
             run_renewals(server.context.router, lambda: identity, save_identity, identity_changed)
@@ -116,6 +118,7 @@ async def serve_until_terminated(
                 await asyncio.wait_for(server.registry.host.hand_over_leadership(), _HANDOVER_TIMEOUT_SECONDS)
         server_task.cancel()
         collector_task.cancel()
+        huge_page_task.cancel()
         renewal_task.cancel()
     logger.info("stopped %s", process_name)
 

@@ -8,6 +8,8 @@ from bodega.protocol.limits import MAX_SHARD_COUNT
 from bodega.protocol.request import GATEWAYS, MEMBERS, Count, Request, WaitSeconds
 from bodega.protocol.shard_messages import FreedTags
 
+QUIET_POLL_SECONDS = 8.0  # The longest wait of a gateway's WatchGroups.
+
 # Shards with their distinct uint64 claim ids.
 ClaimIds: TypeAlias = Annotated[list[tuple[Count, bytes]], msgspec.Meta(max_length=MAX_SHARD_COUNT)]
 

@@ -4,7 +4,7 @@ import asyncio
 
 from bodega.shard.state import ShardState
 
-_RETENTION_SECONDS = 1.5  # Every gateway polls at least once a second.
+_RETENTION_SECONDS = 1.5  # A gateway with a surplus session polls at least once a second.
 
 
 class SessionDemand:

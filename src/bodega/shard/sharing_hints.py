@@ -10,9 +10,10 @@ import collections
 import numpy as np
 
 from bodega.index.kernel import WordArray
+from bodega.protocol.gateway_messages import QUIET_POLL_SECONDS
 from bodega.protocol.records.tags import SHARING_HINT_DTYPE, TagArray, compute_fingerprints
 
-_RETENTION_SECONDS = 3.0  # A gateway polls at least once a second.
+_RETENTION_SECONDS = QUIET_POLL_SECONDS + 2.0
 _MAX_REPLY_BYTES = 2**18
 
 

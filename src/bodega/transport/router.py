@@ -45,6 +45,7 @@ CALL_TIMEOUT_SECONDS = limits.CALL_TIMEOUT_SECONDS
 HEDGE_DELAY_SECONDS = ELECTION_TIMEOUT_SECONDS
 _TOPOLOGY_REFRESH_SECONDS = 2 * ELECTION_TIMEOUT_SECONDS
 _TOPOLOGY_SOURCE_COUNT = 3
+_ROUNDING_TOLERANCE = 1e-6
 
 
 @dataclasses.dataclass(slots=True)
@@ -304,6 +305,10 @@ class Router:
         """For calls that were started on `channel` itself. See `PeerMonitor.check_silence`."""
         return self._monitor.check_silence(channel, send_time, due_time, now)
 
+    def start_probe(self, process_name: str) -> None:
+        """Ping a peer that owes no answer, if there is another reason to doubt it."""
+        self._monitor.start_probe(process_name)
+
     def _find_channel(self, process_name: str) -> Channel | None:
         is_available = process_name in self.topology.processes and not self._is_closed
         return self.get_channel(process_name) if is_available else None
@@ -467,17 +472,18 @@ class Router:
         return attempt.due_time + min(attempt.timeout_seconds, CHECK_INTERVAL_SECONDS)
 
     def _schedule_check(self, min_time: float) -> None:
-        """Checks are whole intervals apart. Those before `min_time` are skipped, unless already scheduled."""
+        """Checks are whole intervals apart. Make sure that the first one from `min_time` on takes place."""
         loop = asyncio.get_running_loop()
+        now = loop.time()
         if self._check_timer is None:
-            self._check_time = loop.time() + CHECK_INTERVAL_SECONDS
-            interval_count = math.ceil((min_time - self._check_time) / CHECK_INTERVAL_SECONDS - 1e-6)
-            self._check_time += max(0, interval_count) * CHECK_INTERVAL_SECONDS
-        elif interval_count := max(0, int((self._check_time - max(min_time, loop.time())) / CHECK_INTERVAL_SECONDS)):
-            self._check_timer.cancel()
-            self._check_time -= interval_count * CHECK_INTERVAL_SECONDS
+            interval_count = math.ceil((min_time - now) / CHECK_INTERVAL_SECONDS - _ROUNDING_TOLERANCE)
+            self._check_time = now + max(1, interval_count) * CHECK_INTERVAL_SECONDS
         else:
-            return
+            excess_count = math.floor((self._check_time - max(min_time, now)) / CHECK_INTERVAL_SECONDS)
+            if excess_count < 1:
+                return
+            self._check_timer.cancel()
+            self._check_time -= excess_count * CHECK_INTERVAL_SECONDS
         self._check_timer = loop.call_at(self._check_time, self._check_attempts)
 
     def _has_better_store(self, attempt: Attempt, now: float) -> bool:

@@ -11,7 +11,7 @@ from bodega.ledger.settings import LedgerSettings
 
 # One tick advances time by at most this much of a lease, so a stalled or paused leader expires nobody.
 _MAX_TICK_ADVANCE_LEASE_FRACTION = 0.1
-_GATEWAY_SILENCE_SECONDS = 2.0  # A gateway polls each registry at least once per second.
+_GATEWAY_SILENCE_SECONDS = 2.0  # A gateway polls each replica of the ledger at least once per second.
 # Clients renew at 0.2 or 0.3, so when the first lease in a queue ends, every other one is past 0.7.
 _OVERDUE_LEASE_FRACTION = 2 / 3
 # Expiries are deferred this long after the last overdue renewal. A burst of them earns more than the minimum.

@@ -150,7 +150,9 @@ class BulkTransport(asyncio.Transport):
         """Return how much the socket probably takes now. The rest of a larger piece would need a copy."""
         if self._unsent_byte_count <= _MIN_PIECE_BYTES or sys.platform != "linux":
             return _SCRATCH_BYTES
-        limit, used = _SEND_MEMORY.unpack(self._socket.getsockopt(socket.SOL_SOCKET, _SO_MEMINFO, _SEND_MEMORY.size))
+        limit, used = _SEND_MEMORY.unpack(
+            self._socket.getsockopt(socket.SOL_SOCKET, _SO_MEMINFO, _SEND_MEMORY.size)
+        )
         return max(_MIN_PIECE_BYTES, int(_PAYLOAD_FRACTION * (limit - used)))
 
     def _update_flow_control(self) -> None:
