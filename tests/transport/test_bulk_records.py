@@ -50,6 +50,20 @@ def test_frames_survive_any_segmentation(seed):
     assert list(iter_frames(reads)) == frames
 
 
+def test_each_piece_keeps_the_limit_that_applies_when_it_is_requested():
+    generator, limits = random.Random(0), []
+
+    def choose_limit():
+        limits.append(generator.randrange(100, 40_000))
+        return limits[-1]
+
+    frames = [PAYLOAD[: generator.choice([0, 50, 20_000, len(PAYLOAD)])] for _ in range(40)]
+    scratch = memoryview(bytearray(2**20))
+    pieces = list(map(bytes, RecordEncoder(KEY, False).iter_pieces(deque(frames), scratch, choose_limit)))
+    assert all(len(piece) <= limit for piece, limit in zip(pieces, limits, strict=True))
+    assert list(iter_frames(pieces)) == frames
+
+
 def test_small_frames_share_one_piece():
     [piece] = RecordEncoder(KEY, False).iter_pieces(deque([b"a", b"b"]), memoryview(bytearray(1000)))
     assert list(iter_frames([piece])) == [b"a", b"b"]
