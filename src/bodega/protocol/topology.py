@@ -115,6 +115,9 @@ class Topology(msgspec.Struct, frozen=True, dict=True):
     def get_blob_stores(self, blob_name: str, receipt_stores: Iterable[str] = ()) -> list[str]:
         """Return the stores that should keep a blob: active `receipt_stores`, then others across zones."""
         chosen = [self.processes[store] for store in receipt_stores if store in self._failure_domains]
+        if len(chosen) >= BLOB_REPLICA_COUNT and self.is_blob_quorum(store.name for store in chosen):
+            # Every store asks about every blob, so a ranking would cost the square of their number.
+            return [store.name for store in chosen]
         candidates = [self.processes[store] for store in self.rank_stores(blob_name)]
         # The receipts may be from before the cluster had a second zone.
         while (len(chosen) < BLOB_REPLICA_COUNT or not self.is_blob_quorum(s.name for s in chosen)) and (

@@ -41,8 +41,13 @@ async def call_ledger(
 
 async def _call_through_follower(router: Router, request: RelayableRequest) -> Any:
     """Wait until a follower reaches a leader that this process does not."""
+
+    def has_failed_replica() -> bool:
+        return any(map(router.health.has_failed, router.topology.get_group_hosts(request.group)))
+
     while True:
         await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+        await router.health.changed.wait_until(has_failed_replica)  # A long poll may last for many intervals.
         replicas = router.topology.get_group_hosts(request.group)
         failed_replicas = list(filter(router.health.has_failed, replicas))
         followers = [name for name in replicas if name not in failed_replicas]
