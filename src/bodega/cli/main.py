@@ -47,6 +47,7 @@ _COMMANDS = {
     "train": ("train:train_records", "Train the records that no member has trained."),
     "evaluate": ("evaluate:evaluate_versions", "Score the model on held-out records."),
     "doctor": ("doctor:check_member", "Check that this member's machine can train."),
+    "extract": ("extract:extract_text", "Convert TEI, ALTO and EPUB files to JSON Lines."),
     "tag": ("tag:tag_records", "Tag records ahead of training."),
     "overlap": ("overlap:report_overlap", "Count unique, shared and done records."),
     "exclude": ("exclude:exclude_records", "Keep records out of every member's training."),

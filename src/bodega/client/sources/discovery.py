@@ -56,7 +56,7 @@ _DOCUMENT_KINDS = {
     **{f".{kind.lower()}": kind for kind in ("EPUB", "PDF", "DOCX", "ODT", "RTF", "XLSX", "ODS")},
 }
 _TABLE_FORMATS = (SourceFormat.CSV, SourceFormat.TSV, SourceFormat.PARQUET, SourceFormat.ARROW)
-EXTRACTION_REMEDY = "extract its text, and convert that to JSON Lines or text files"
+EXTRACTION_REMEDY = "extract its text to JSON Lines or text files (`bodega extract` reads TEI, ALTO and EPUB)"
 _URL = re.compile(r"[A-Za-z][A-Za-z\d+.-]*://")
 
 

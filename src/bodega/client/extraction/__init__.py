@@ -1,0 +1,1 @@
+"""Extracts the plain text of TEI, ALTO and EPUB files, for `bodega extract`."""
