@@ -83,6 +83,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [What is one record](record-identity.md)
 - [Splitting documents into passages, and their identity](passage-identity.md)
 - [Claiming passages, and keeping documents together](passage-claims.md)
+- [Matching the passages of scans](scans.md)
 - [Extracting the text of TEI, ALTO and EPUB](extraction.md)
 - [The client's cost per record, without the OPRF](client-record-cost.md)
 - [What the README's loop waits for](trainer-round-trips.md)

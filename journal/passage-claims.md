@@ -89,4 +89,4 @@ That left 2,100 requests, against 373 for records, and the job took 23.2 virtual
 ## What remains
 
 - **Declined boilerplate.** A declined segment's tags go to their next occurrence, one at a time. Records skip rows that are identical to a declined one; segments would need the same comparison.
-- **Scans**, whose sentences have errors, match only where a sentence has none.
+- **Scans**, whose sentences have errors, match only where a sentence has none. [scans.md](scans.md) compares seven ways to match the rest.
