@@ -174,6 +174,11 @@ def parse_settings(
     "--overlap-uploads", "overlaps_uploads", is_flag=True, help="Model: upload during the next task."
 )
 @click.option(
+    "--auto-mark/--no-auto-mark",
+    default=_DEFAULTS.model.auto_mark,
+    help="Model: whether iter_batches marks the records. The PyTorch connector marks them itself.",
+)
+@click.option(
     "--rounds",
     "round_count",
     type=click.FloatRange(0),
