@@ -34,7 +34,9 @@ def test_copies_are_read_concurrently_and_a_silent_store_is_reported_once(cluste
         data = b"other" if (store, blob_name) == ("damaged", "blob-99") else b"data"
         return hash_blob(data) if request_type is HashBlob else BlobChunk(len(data), data)
 
-    topology = SimpleNamespace(get_blob_stores=lambda _, stores: stores, active_stores=STORES)
+    topology = SimpleNamespace(
+        get_blob_stores=lambda _, stores: stores, active_stores=STORES, get_process_names=lambda _: []
+    )
     router = SimpleNamespace(topology=topology, call_leader=call_leader, call_process=call_process)
     asyncio.run(Audit(router, report := checks.AuditReport())._verify_copies(None))
 

@@ -35,7 +35,7 @@ from bodega.protocol.process_messages import GetStateDigest, StateDigest
 from bodega.protocol.shard_messages import CountDoneTags
 from bodega.protocol.stores.store_messages import HashBlob, ReadChunk
 from bodega.protocol.timeouts import POSITION_WAIT_SECONDS
-from bodega.protocol.topology import format_shard_group
+from bodega.protocol.topology import ProcessRole, format_shard_group
 from bodega.protocol.versions import CLUSTER_VERSION_6
 from bodega.runtime.tasks import unwrap_exception_group
 from bodega.transport.router import CALL_TIMEOUT_SECONDS, Router
@@ -43,7 +43,7 @@ from bodega.transport.router import CALL_TIMEOUT_SECONDS, Router
 _CALL_TIMEOUT_SECONDS = 15.0
 _SCAN_TIMEOUT_SECONDS = 4 * 3600.0  # A scan reads a replica's whole index.
 _REPLAY_TIMEOUT_SECONDS = 600.0  # Reads from stores that are down are repeated for ever.
-_MAX_CONCURRENT_SCANS = 8
+_MIN_CONCURRENT_SCANS = 8  # Of groups. A larger cluster scans one per registry process.
 _MIN_CONCURRENT_COPIES, _CONCURRENT_COPIES_PER_STORE = 24, 2
 _DIGEST_ATTEMPT_COUNT = 6
 _RATE_SAMPLE_SECONDS = 0.2
@@ -156,7 +156,8 @@ class _Audit:
     def __init__(self, router: Router, report: AuditReport) -> None:
         self._router = router
         self._report = report
-        self._scan_slots = asyncio.Semaphore(_MAX_CONCURRENT_SCANS)
+        registry_count = len(router.topology.get_process_names(ProcessRole.REGISTRY))
+        self._scan_slots = asyncio.Semaphore(max(_MIN_CONCURRENT_SCANS, registry_count))
 
     async def run(self, has_just_started: bool) -> None:
         first_poll = await poll_cluster(self._router, CALL_TIMEOUT_SECONDS)
