@@ -144,6 +144,7 @@ def main() -> None:
     """Run the main job, report where its time goes, and check every answer."""
     logging.basicConfig(format="%(asctime)s %(message)s")
     logging.getLogger("benchmarks").setLevel(logging.INFO)
+    logging.getLogger("bodega.cluster.audit").setLevel(logging.INFO)
     # The load processes import this package.
     paths = str(Path(__file__).parents[2]), os.environ.get("PYTHONPATH")
     os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, paths))

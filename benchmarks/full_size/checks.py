@@ -92,10 +92,12 @@ async def audit_cluster(context: Context, cluster: ClusterDirectory) -> None:
     plan, start_time = context.plan, time.monotonic()
     done_count = plan.preload_count // plan.shard_count * plan.shard_count
     expected_findings = [f"{done_count} done tags belong to no accepted update"] if done_count else []
+    context.result.errors.append(pending_error := "the audit has not ended")  # For a result saved meanwhile.
     try:
         findings = (await asyncio.wait_for(audit.audit_cluster(cluster), plan.audit_seconds)).findings
     except TimeoutError:
         findings = [f"it has exceeded audit_seconds={plan.audit_seconds:g}"]
+    context.result.errors.remove(pending_error)
     logger.info("the audit has ended after %.1f s", time.monotonic() - start_time)
     if findings != expected_findings:
         context.result.errors.append(f"the audit has {findings=}, expected {expected_findings}")

@@ -5,6 +5,7 @@ A server repairs damage as soon as it reads it, so the audit also reports what w
 
 import asyncio
 import contextlib
+import logging
 from collections import Counter
 from collections.abc import AsyncIterator, Iterable
 
@@ -39,6 +40,8 @@ from bodega.protocol.topology import ProcessRole, format_shard_group
 from bodega.protocol.versions import CLUSTER_VERSION_6
 from bodega.runtime.tasks import unwrap_exception_group
 from bodega.transport.router import CALL_TIMEOUT_SECONDS, Router
+
+logger = logging.getLogger(__name__)
 
 _CALL_TIMEOUT_SECONDS = 15.0
 _SCAN_TIMEOUT_SECONDS = 4 * 3600.0  # A scan reads a replica's whole index.
@@ -83,6 +86,7 @@ async def audit_cluster(cluster: ClusterDirectory) -> AuditReport:
             try:
                 async with asyncio.timeout(_REPLAY_TIMEOUT_SECONDS):
                     if not report.findings:  # Otherwise a store or the ledger may be down.
+                        logger.info("replaying a slice of each log segment")
                         await verify_log_sample(cluster.read_config().plan.model_schema, router)
             except (BodegaError, TimeoutError) as error:
                 report.findings.append(f"a replay of the logged model versions has failed: {error!r}")
@@ -162,11 +166,14 @@ class _Audit:
     async def run(self, has_just_started: bool) -> None:
         first_poll = await poll_cluster(self._router, CALL_TIMEOUT_SECONDS)
         self._report.findings += map(" ".join, describe_forks(self._router.topology, first_poll))
+        logger.info("comparing the replicas")
         await asyncio.gather(*map(self._compare_replicas, self._router.topology.replicas))
         try:
             summary = await self._fetch_summary()
             await self._check_versions(summary)
+            logger.info("verifying the copies of models and updates")
             await self._check_blobs(summary)
+            logger.info("counting the done tags")
             await self._check_done_counts(summary)
             await check_exclusions(self._router, self._report)
         except BodegaError as error:
