@@ -18,7 +18,7 @@ def test_replicas_at_one_index_are_compared_without_a_stalled_one(has_diverged):
         "c": StateDigest(9, bytes([has_diverged])),
     }
     router = SimpleNamespace(
-        topology=SimpleNamespace(replicas={"shard-0": list(digests)}),
+        topology=SimpleNamespace(replicas={"shard-0": list(digests)}, get_process_names=lambda _: []),
         call_process=AsyncMock(side_effect=lambda name, *_: digests[name]),
     )
     audit = _Audit(router, report := AuditReport())
@@ -33,7 +33,7 @@ def test_replicas_at_one_index_are_compared_without_a_stalled_one(has_diverged):
 def test_the_attempt_with_the_most_replicas_at_one_index_is_compared():
     """Replicas that do not reach the requested index in time answer at different indexes."""
     router = SimpleNamespace(
-        topology=SimpleNamespace(replicas={"shard-0": ["a", "b", "c"]}),
+        topology=SimpleNamespace(replicas={"shard-0": ["a", "b", "c"]}, get_process_names=lambda _: []),
         call_process=AsyncMock(
             side_effect=lambda name, request, _: StateDigest(
                 min(audit._choose_index.await_count + 8, {"a": 3, "b": 9, "c": 10}[name]), b"digest"
