@@ -1,13 +1,17 @@
 """Compares the tokens/s of each connector and of a recipe with those of the same loop without Bodega.
 
     python benchmarks/connector_overhead.py lora-8b train_model recipe  # Needs `huggingface` and `lightning`.
-    python benchmarks/connector_overhead.py narrow --device cpu
+    python benchmarks/connector_overhead.py skipped-layers --device cpu --sequence-length 8 --runs 20
 
 `lora-8b` is a rank 16 adapter of a frozen BF16 Llama of 8.0 billion parameters, `full-1b` a BF16 Llama of 1.2
-billion, and `narrow` has the 448 trainable tensors of the first at a width of 128. Weights and tokens are
-random. The plain loop and a task alternate. A task's time runs from its first call until the next task has
-its weights. The member is alone with a one-node cluster on the same machine, so that time includes the
-aggregation of its own update. Each record has a token of its own, and the model's inputs are counted.
+billion, and `narrow` has the 448 trainable tensors of the first at a width of 128. `skipped-layers` is
+`narrow` without the layers' computation, whose variance would hide the time that Bodega adds.
+
+Weights and tokens are
+random. The plain loop and a task alternate, and so does their order. A task's time runs from its first call
+until the next task has its weights. The member is alone with a one-node cluster on the same machine, so that
+time includes the aggregation of its own update. Each record has a token of its own, and the model's inputs
+are counted.
 """
 
 import argparse
@@ -22,6 +26,7 @@ import sys
 import tempfile
 import time
 import warnings
+from typing import NamedTuple
 
 import numpy as np
 import peft
@@ -30,11 +35,13 @@ import torch
 import transformers
 from gpu_training import start_cluster
 from torch.optim.optimizer import register_optimizer_step_post_hook
+from torch.utils._python_dispatch import TorchDispatchMode
 
 import bodega
 from bodega.client.recipe import AdapterSection, ModelSection, OptimizerSection, Recipe
 from bodega.integrations import pytorch as connector
 from bodega.integrations.huggingface import train_task
+from bodega.integrations.model.weights import fetch_base
 from bodega.integrations.recipes.loading import LoadedRecipe
 from bodega.integrations.recipes.trainer import RecipeTrainer
 
@@ -42,10 +49,12 @@ SHAPES = {  # The width, the MLP's width, the layers, the heads, the key-value h
     "lora-8b": (4096, 14336, 32, 32, 8, 128256),
     "full-1b": (2048, 8192, 16, 32, 8, 128256),
     "narrow": (128, 448, 32, 4, 1, 4096),
+    "skipped-layers": (128, 448, 32, 4, 1, 4096),
 }
 LOOP_NAMES = ["train_model", "iter_steps", "train_task", "fit_task", "recipe"]
 FIRST_RECORD_TOKEN = 256
 WARMUP_STEP_COUNT = 3
+MAX_LISTED_RUN_COUNT = 5
 LEARNING_RATE = 1e-4
 
 
@@ -61,11 +70,22 @@ def create_model(name, device):
         tie_word_embeddings=name == "full-1b",
     )
     with torch.device(device):
-        dtype = torch.float32 if name == "narrow" else torch.bfloat16
+        dtype = torch.bfloat16 if name in ("lora-8b", "full-1b") else torch.float32
         model = transformers.AutoModelForCausalLM.from_config(config, dtype=dtype)
     if name != "full-1b":
         model = peft.get_peft_model(model, peft.LoraConfig(r=16, target_modules="all-linear"))
+    if name == "skipped-layers":
+        skip_layers(model)
     return model.train()
+
+
+def skip_layers(model):
+    """Keep the modules and a gradient for each parameter, and omit the layers' computation."""
+    parameters = [parameter for parameter in model.parameters() if parameter.requires_grad]
+    model.config.num_hidden_layers = 0
+    model.get_input_embeddings().register_forward_hook(
+        lambda _, __, output: output + torch.cat(list(map(torch.flatten, parameters))).mean()
+    )
 
 
 def create_tokenizer(vocabulary_size):
@@ -93,7 +113,7 @@ class Loops:
         self.is_cuda = options.device == "cuda"
         self.dtype = torch.bfloat16 if self.is_cuda else None
         self.parameters = [parameter for parameter in model.parameters() if parameter.requires_grad]
-        self.create_optimizer = functools.partial(torch.optim.AdamW, lr=LEARNING_RATE, fused=self.is_cuda)
+        self.create_optimizer = functools.partial(torch.optim.AdamW, lr=LEARNING_RATE, fused=True)
         self._sequence_length = options.sequence_length
 
     def encode_row(self, row):
@@ -229,86 +249,122 @@ class Loops:
         self.recipe_trainer.train_task(task)
 
 
+class OperatorCounter(TorchDispatchMode):
+    """Counts the operator calls that are no views, each of which launches a kernel on a GPU."""
+
+    call_count = 0
+
+    def __torch_dispatch__(self, operator, types, arguments=(), options=None):
+        self.call_count += not operator.is_view
+        return operator(*arguments, **(options or {}))
+
+
+class Run(NamedTuple):
+    seconds: float
+    step_seconds: float  # The mean after the warm-up.
+    pause_seconds: float  # Before the first step's batch and after the last step.
+    step_cpu_seconds: float  # Of all threads of the process. A low quantile omits most interference.
+    step_operator_count: float
+
+
 class Meter:
     """Times the steps after a warm-up, and counts the tokens that the model gets with gradients enabled."""
 
     def __init__(self, model, device):
         self.token_counts = torch.zeros(model.config.vocab_size, dtype=torch.int64, device=device)
-        self._device, self._step_count, self._step_times = device, 0, []
+        self.operators = OperatorCounter()
+        self._device = device
         model.get_input_embeddings().register_forward_pre_hook(self._count_tokens)
         register_optimizer_step_post_hook(self._record_step)
 
     def _count_tokens(self, _, inputs):
         if torch.is_grad_enabled():
+            if not self._step_usages:
+                self._times.append(self._read_clock())
             self.token_counts.index_add_(0, ids := inputs[0].flatten(), torch.ones_like(ids))
 
     def _record_step(self, *_):
-        self._step_count += 1
-        if self._step_count in self._boundaries:
-            self._step_times.append(self._read_clock())
+        self._step_usages.append((time.process_time(), self.operators.call_count))
+        if len(self._step_usages) in self._boundaries:
+            self._times.append(self._read_clock())
 
     def _read_clock(self):
         torch.get_device_module(self._device).synchronize()
         return time.perf_counter()
 
     def measure_run(self, run_loop, step_count):
-        """Return the seconds of the whole run, and those per step."""
-        self._step_count, self._step_times, self._boundaries = 0, [], (WARMUP_STEP_COUNT, step_count)
+        self._step_usages, self._boundaries = [], (WARMUP_STEP_COUNT, step_count)
         self.token_counts.zero_()
-        start_time = self._read_clock()
+        self._times = [self._read_clock()]
         run_loop()
-        seconds, (first_time, last_time) = self._read_clock() - start_time, self._step_times
-        return seconds, (last_time - first_time) / (step_count - WARMUP_STEP_COUNT)
+        start_time, batch_time, warm_time, last_time, end_time = *self._times, self._read_clock()
+        cpu_seconds, operator_counts = np.diff(self._step_usages[WARMUP_STEP_COUNT - 1 :], axis=0).T
+        return Run(
+            end_time - start_time,
+            (last_time - warm_time) / (step_count - WARMUP_STEP_COUNT),
+            batch_time - start_time + end_time - last_time,
+            np.quantile(cpu_seconds, 0.25),
+            np.median(operator_counts),
+        )
 
 
 def compare_loops(cluster, loops, meter, name, options):
-    """An untimed first pair of runs is short. The last task only loads its weights."""
-    step_counts = [WARMUP_STEP_COUNT + 1, *[options.steps] * options.runs, 1]
+    """An untimed first pair of runs is short, and counts the operators. The last task only loads weights."""
+    step_counts = [WARMUP_STEP_COUNT + 2, *[options.steps] * options.runs, 1]
     rows = create_rows(sum(step_counts) * options.batch_size, options.sequence_length, LOOP_NAMES.index(name))
-    directory, results, counts = cluster.path.parent / name, {"plain": [], "task": []}, 0
+    directory, runs, counts = cluster.path.parent / name, {"plain": [], "task": []}, 0
     credentials = cluster.add_member(name, directory.with_suffix(".toml"))
     with bodega.Client(
         credentials, rows, directory, settings=bodega.ClientSettings(min_update_records=1)
     ) as client:
         task = next(client.iter_tasks(step_counts[0] * options.batch_size))
 
-        def run_task(next_step_count):
-            nonlocal task
-            getattr(loops, f"run_task_{name}")(task)
-            task = next(client.iter_tasks(next_step_count * options.batch_size))
-            task.load_model(as_reference=True)
+        def run_plain(step_count, _):
+            getattr(loops, f"run_plain_{name}")(rows[: step_count * options.batch_size])
 
-        for step_count, next_count in itertools.pairwise(step_counts):
-            run_plain = functools.partial(
-                getattr(loops, f"run_plain_{name}"), rows[: step_count * options.batch_size]
-            )
-            results["plain"].append(meter.measure_run(run_plain, step_count))
-            is_profiled = options.profile and len(results["task"]) == options.runs
+        def run_task(_, next_step_count):
+            nonlocal task
+            is_profiled = options.profile and len(runs["task"]) == options.runs
             with cProfile.Profile() if is_profiled else contextlib.nullcontext() as profile:
-                results["task"].append(meter.measure_run(functools.partial(run_task, next_count), step_count))
+                getattr(loops, f"run_task_{name}")(task)
+                task = next(client.iter_tasks(next_step_count * options.batch_size))
+                fetch_base(task)
             if is_profiled:
-                pstats.Stats(profile).sort_stats("cumulative").print_stats("src/bodega", 40)
-            counts = counts + meter.token_counts[FIRST_RECORD_TOKEN:].cpu().numpy()
+                pstats.Stats(profile).sort_stats("cumulative").print_stats("src/bodega", 60)
+
+        for index, pair in enumerate(itertools.pairwise(step_counts)):
+            for kind, run_loop in [("plain", run_plain), ("task", run_task)][:: (-1) ** index]:
+                with contextlib.nullcontext() if index else meter.operators:
+                    runs[kind].append(meter.measure_run(functools.partial(run_loop, *pair), pair[0]))
+                if kind == "task":
+                    counts = counts + meter.token_counts[FIRST_RECORD_TOKEN:].cpu().numpy()
         done_count = client.get_statistics().trained_record_count
-    expected_count = len(rows) - options.batch_size
-    (plain_seconds, plain_step_seconds), (seconds, step_seconds) = (
-        np.array(runs[1:]).T for runs in results.values()
-    )
+    is_exact = done_count == counts.sum() == len(rows) - options.batch_size and counts.max() == 1
     token_count = options.steps * options.batch_size * options.sequence_length
-    figures = {
-        "plain_tokens_per_second": token_count / plain_seconds,
-        "task_tokens_per_second": token_count / seconds,
-        "percent_of_plain": 100 * plain_seconds / seconds,
-        "plain_step_ms": 1000 * plain_step_seconds,
-        "step_percent_of_plain": 100 * plain_step_seconds / step_seconds,
-        "added_seconds_per_task": seconds
-        - plain_seconds
-        - options.steps * (step_seconds - plain_step_seconds),
-    }
-    is_exact = done_count == counts.sum() == expected_count and counts.max() == 1
-    return {key: values.round(2).tolist() for key, values in figures.items()} | {
+    return summarize_runs(*runs.values(), token_count) | {
         "record_count": done_count,
         "is_exact": bool(is_exact),
+    }
+
+
+def summarize_runs(plain_runs, task_runs, token_count):
+    """List each pair's figure. For many pairs, give the median between the bounds of its 95% interval."""
+    plain, task = (Run(*np.array(runs[1:]).T) for runs in (plain_runs, task_runs))
+    figures = {
+        "plain_tokens_per_second": token_count / plain.seconds,
+        "task_tokens_per_second": token_count / task.seconds,
+        "percent_of_plain": 100 * plain.seconds / task.seconds,
+        "plain_step_ms": 1000 * plain.step_seconds,
+        "step_percent_of_plain": 100 * plain.step_seconds / task.step_seconds,
+        "added_cpu_ms_per_step": 1000 * (task.step_cpu_seconds - plain.step_cpu_seconds),
+        "added_seconds_per_task": task.pause_seconds - plain.pause_seconds,
+    }
+    if len(plain.seconds) > MAX_LISTED_RUN_COUNT:
+        margin = 0.98 / np.sqrt(len(plain.seconds))  # The ranks of a sign test.
+        figures = {key: np.quantile(row, [0.5 - margin, 0.5, 0.5 + margin]) for key, row in figures.items()}
+    return {key: values.round(2).tolist() for key, values in figures.items()} | {
+        "plain_operators_per_step": int(plain_runs[0].step_operator_count),
+        "task_operators_per_step": int(task_runs[0].step_operator_count),
     }
 
 
