@@ -335,14 +335,28 @@ def test_local_parameter_may_have_the_shape_of_a_frozen_tensor(is_local):
         assert bool(read_violation(counter, tensors)) != is_local
 
 
-@pytest.mark.parametrize(
-    "scale", [1.0, pytest.param(0.999, marks=pytest.mark.xfail(strict=True, reason="K865: inexact copies"))]
-)
-def test_each_step_may_have_a_new_copy_of_the_parameters(scale):
-    parameter = nn.Parameter(base := torch.zeros(100))
+@pytest.mark.parametrize("layer_count", [2, 40])
+@pytest.mark.parametrize("has_equal_layers", [False, True])
+def test_each_layer_of_each_copy_may_have_its_own_optimizer(layer_count, has_equal_layers):
+    layers = bases = [torch.full((100,), index * (1.0 - has_equal_layers)) for index in range(layer_count)]
     with contextlib.closing(StepCounter()) as counter:
         counter.start()
         for _ in range(20):
+            layers = [nn.Parameter(layer.detach().clone()) for layer in layers]
+            for layer in layers:
+                step_parameters([layer])
+        pairs = zip(layers, bases, strict=True)
+        tensors = [SubmittedTensor((new - base).detach().numpy(), base.numpy()) for new, base in pairs]
+        assert not read_violation(counter, tensors)
+
+
+@pytest.mark.parametrize("copy_count", [20, 1100])
+@pytest.mark.parametrize("scale", [1.0, 0.999])
+def test_each_step_may_have_a_new_copy_of_the_parameters(scale, copy_count):
+    parameter = nn.Parameter(base := torch.zeros(100))
+    with contextlib.closing(StepCounter()) as counter:
+        counter.start()
+        for _ in range(copy_count):
             step_parameters([parameter := nn.Parameter(parameter.detach() * scale)])
         assert not read_violation(counter, [SubmittedTensor(parameter.detach().numpy(), base.numpy())])
 

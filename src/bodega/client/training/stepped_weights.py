@@ -3,6 +3,7 @@
 This module never imports PyTorch. See journal/continuity.md.
 """
 
+import collections
 import itertools
 import weakref
 from collections.abc import Callable, Iterator, Sequence, Set
@@ -14,7 +15,9 @@ from bodega.client.training.checksums import has_checksum
 from bodega.client.training.submitted_weights import ParameterState, SubmittedTensor, pair_tensors
 from bodega.client.training.weight_log import EDIT_ADVICE, Cause, WeightLog, find_discontinuity
 
-_MAX_LOG_COUNT = 16  # A loop may step new temporary parameters in each batch.
+# A loop may step new temporary parameters in each batch. After the first logs, only the latest are kept.
+_PERMANENT_LOG_COUNT = 16
+_MAX_TEMPORARY_LOG_COUNT = 1024
 
 _OTHER_WEIGHTS_REASON = (
     "the submitted tensors are not the weights after the last step of the PyTorch optimizer, so it is "
@@ -72,7 +75,7 @@ class SteppedWeights:
         self.has_stepped_copy = False  # `iter_steps` has stepped parameters that `load_weights` has not set.
         self._loads = weakref.WeakKeyDictionary[Any, _TrackedLog]()  # By model. `id_set` lacks stepped ones.
         self._logs: list[_TrackedLog] = []
-        self._copy_logs: set[_TrackedLog] = set()  # Those in `_logs` that `_create_copy_log` has created.
+        self._temporary_logs = collections.deque[_TrackedLog]()  # They are also in `_logs`.
 
     def copy_loads(self) -> "SteppedWeights":
         weights = SteppedWeights()
@@ -120,8 +123,9 @@ class SteppedWeights:
                 tracked.log.start_step(tracked.list_parameters(), cause, optimizer_id)
 
     def finish_step(self, optimizer_id: int, parameters: list[Any]) -> None:
+        ids = set(map(id, parameters))
         for tracked in list(self._logs):
-            if not tracked.id_set.isdisjoint(map(id, parameters)) and (values := tracked.list_parameters()):
+            if not tracked.id_set.isdisjoint(ids) and (values := tracked.list_parameters()):
                 tracked.log.finish_step(values, optimizer_id)
 
     def find_violation(self, submission: Submission, cause: Cause) -> str | None:
@@ -134,6 +138,7 @@ class SteppedWeights:
                 return reason  # No step has followed the load.
         if not self._logs:
             return None
+        self._remove_superseded_logs()
         ids = {key for tracked in self._logs for key in tracked.ids if key in self.submitted_ids}
         is_final = not submission.allows_other_weights
         if not ids and is_final and not self._has_declared_load():
@@ -176,31 +181,43 @@ class SteppedWeights:
                 load_index = next((index for index, load in enumerate(loads) if id(item) in load.id_set), -1)
                 groups.setdefault(load_index, []).append(item)
         for load_index, group in groups.items():
-            if load_index >= 0 or len(self._logs) < _MAX_LOG_COUNT:
-                ids = list(map(id, group))
-                log = self.take_loaded_log(ids) or WeightLog(group)
-                new_logs.append(_TrackedLog(log, ids, _reference_weakly(group)))
-                self._logs.append(new_logs[-1])
-            elif tracked := self._create_copy_log(group):
-                new_logs.append(tracked)
-                self._logs.append(tracked)
+            ids = list(map(id, group))
+            is_temporary = load_index < 0 and len(self._logs) >= _PERMANENT_LOG_COUNT
+            log = self.take_loaded_log(ids) or WeightLog(group, is_temporary=is_temporary)
+            new_logs.append(tracked := _TrackedLog(log, ids, _reference_weakly(group)))
+            self._logs.append(tracked)
+            if is_temporary:
+                self._temporary_logs.append(tracked)
+            if len(self._temporary_logs) > _MAX_TEMPORARY_LOG_COUNT:
+                self._logs.remove(self._temporary_logs.popleft())
         return new_logs
 
-    def _create_copy_log(self, parameters: list[Any]) -> _TrackedLog | None:
-        """Return a log if `parameters` are an exact copy of those in the newest log with their layouts.
+    def _remove_superseded_logs(self) -> None:
+        """Remove each temporary log whose copy lacks a later step or the step of an earlier copy.
 
-        It replaces the log of the previous copy, so each list of layouts adds one log to `_MAX_LOG_COUNT`.
+        The weights of such a copy then match no log, so their submission is refused.
         """
-        layouts = [(tuple(item.shape), item.dtype) for item in parameters]
-        previous = next((item for item in reversed(self._logs) if item.log.layouts == layouts), None)
-        if previous is None or not previous.log.is_continued_by(log := WeightLog(parameters)):
-            return None
-        if previous in self._copy_logs:
-            self._copy_logs.remove(previous)
-            self._logs.remove(previous)
-        tracked = _TrackedLog(log, list(map(id, parameters)), _reference_weakly(parameters))
-        self._copy_logs.add(tracked)
-        return tracked
+        if not self._temporary_logs:
+            return
+        histories = [tracked.log.read_history() for tracked in self._logs]
+        first_indexes: dict[bytes, int] = {}  # By a state, the first and the last log that steps from it.
+        last_indexes: dict[bytes, int] = {}
+        for index, history in enumerate(histories):
+            if (history[0] != history[-1]).any():
+                first_indexes.setdefault(history[0].tobytes(), index)
+                last_indexes[history[0].tobytes()] = index
+        temporary_logs = set(self._temporary_logs)
+        superseded_logs = {
+            tracked
+            for index, (tracked, history) in enumerate(zip(self._logs, histories, strict=True))
+            if tracked in temporary_logs
+            and (
+                first_indexes.get(history[0].tobytes(), index) < index
+                or last_indexes.get(history[-1].tobytes(), index) > index
+            )
+        }
+        self._logs = [tracked for tracked in self._logs if tracked not in superseded_logs]
+        self._temporary_logs = collections.deque(filter(self._logs.__contains__, self._temporary_logs))
 
 
 def _reference_weakly(parameters: list[Any]) -> Callable[[], list[Any]]:

@@ -22,7 +22,7 @@ from bodega.client.training.checksums import scan_tensors
 MIN_VALUE_COUNT = 32  # Fewer values may equal an earlier state by chance, as after clamping.
 # Of all parameters together. Without a load a delta may have no base, and then only its sample is compared.
 _SAMPLED_VALUE_COUNT = 2**16
-_LOADED_SAMPLED_VALUE_COUNT = 2**13
+_SHORT_SAMPLED_VALUE_COUNT = 2**13
 _MIN_SAMPLE_LENGTH = 16
 _MAX_KNOWN_STATE_COUNT = 2**14
 _MAX_UNREAD_LOG_COUNT = 16
@@ -75,13 +75,16 @@ class WeightLog:
     """The states of a fixed list of parameters in one attempt. It keeps no reference to them.
 
     `is_loaded` says that they have the task's initial weights, so that later attempts recognize their states.
+    `is_temporary` says that an attempt may have very many such logs, so their samples are short.
     """
 
-    def __init__(self, parameters: Sequence[Any], is_loaded: bool = False) -> None:
+    def __init__(
+        self, parameters: Sequence[Any], is_loaded: bool = False, is_temporary: bool = False
+    ) -> None:
         self.layouts = [(tuple(parameter.shape), parameter.dtype) for parameter in parameters]
         self.is_loaded = is_loaded
         self.value_counts = np.array([parameter.numel() for parameter in parameters], np.int64)
-        sampled_count = _LOADED_SAMPLED_VALUE_COUNT if is_loaded else _SAMPLED_VALUE_COUNT
+        sampled_count = _SHORT_SAMPLED_VALUE_COUNT if is_loaded or is_temporary else _SAMPLED_VALUE_COUNT
         sample_length = max(sampled_count // max(1, len(parameters)), _MIN_SAMPLE_LENGTH)
         self._sample_length = min(sample_length, int(self.value_counts.max(initial=1)))
         checksums, samples = scan_tensors(parameters, self._sample_length)
@@ -158,11 +161,6 @@ class WeightLog:
             counts = self._count_changes(samples)
         self._observations.append(_Observation(cause, checksums, counts))
         self.samples, self._counts_before_batch = samples, None
-
-    def is_continued_by(self, log: "WeightLog") -> bool:
-        """Return whether `log` starts at the last state of this one. This synchronizes with the device."""
-        last, first = _read_rows([self._observations[-1].checksums, log._observations[0].checksums])
-        return np.array_equal(last, first)
 
     def read_history(self) -> NDArray[np.int64]:
         """Return the checksums, with one row per observation. This synchronizes with the device."""
