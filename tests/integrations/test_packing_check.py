@@ -229,25 +229,65 @@ def test_cache_is_disabled_in_the_validation_at_the_end_of_a_packed_task(tmp_pat
     assert module.model.config.use_cache
 
 
-@pytest.mark.xfail(strict=True, raises=bodega.InputError, reason="K670: the check runs without the mask")
+def create_item_mask(batch):
+    item_indexes = (batch["position_ids"] == 0).cumsum(1)
+    return item_indexes[:, None, :, None] == item_indexes[:, None, None, :]
+
+
+@pytest.fixture(scope="module")
+def encoder_run(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("encoder")
+    torch.manual_seed(0)
+    model = transformers.DistilBertForMaskedLM(transformers.DistilBertConfig(**SIZES, hidden_dim=16))
+    save_initial_model(model, path := directory / "initial.safetensors")
+    with open_counting_cluster(directory, path) as cluster:
+        yield model, cluster.credentials
+
+
+def fit_encoder(encoder_run, state_directory, texts, compute_loss):
+    model, credentials = encoder_run
+    with bodega.Client(credentials, bodega.Texts(texts), state_directory) as client:
+        task = next(client.iter_tasks())
+        train_with_fit_task(task, model, compute_loss, lambda row: {"input_ids": list(map(int, row["text"]))})
+        return client.get_statistics().trained_record_count
+
+
 @pytest.mark.filterwarnings("ignore:::lightning")
-def test_module_that_builds_its_own_mask_may_pack(tmp_path):
+@pytest.mark.parametrize(("is_additive", "texts"), [(False, ["123", "456"]), (True, ["321", "654"])])
+def test_module_that_builds_its_own_mask_may_pack(encoder_run, tmp_path, is_additive, texts):
     def compute_loss(model, batch):
-        item_indexes = (batch["position_ids"] == 0).cumsum(1)
-        mask = item_indexes[:, None, :, None] == item_indexes[:, None, None, :]
-        output = model.eval()(**batch | {"attention_mask": mask})
+        mask = create_item_mask(batch)
+        output = model.eval()(**batch | {"attention_mask": ~mask * -1e9 if is_additive else mask})
         torch.testing.assert_close(output.logits[:, 3:6], model(input_ids=batch["input_ids"][:, 3:6]).logits)
         return output.loss
 
-    torch.manual_seed(0)
-    model = transformers.DistilBertForMaskedLM(transformers.DistilBertConfig(**SIZES, hidden_dim=16))
-    save_initial_model(model, path := tmp_path / "initial.safetensors")
-    with (
-        open_counting_cluster(tmp_path, path) as cluster,
-        bodega.Client(cluster.credentials, bodega.Texts(["123", "456"]), tmp_path / "state") as client,
-    ):
-        task = next(client.iter_tasks())
-        train_with_fit_task(task, model, compute_loss, lambda row: {"input_ids": list(map(int, row["text"]))})
+    assert fit_encoder(encoder_run, tmp_path, texts, compute_loss) == len(texts)
+
+
+@pytest.mark.filterwarnings("ignore:::lightning")
+@pytest.mark.parametrize(
+    "create_mask",
+    [
+        pytest.param(lambda batch: None, id="none"),
+        pytest.param(lambda batch: batch["input_ids"] > 0, id="padding"),
+        pytest.param(lambda batch: torch.ones_like(create_item_mask(batch)).tril(), id="causal"),
+        pytest.param(lambda batch: create_item_mask(batch).float(), id="additive ones"),
+    ],
+)
+def test_module_whose_mask_mixes_the_items_is_refused(encoder_run, tmp_path, create_mask):
+    def compute_loss(model, batch):
+        return model(**batch | {"attention_mask": create_mask(batch)}).loss
+
+    with pytest.raises(bodega.InputError, match="does not support packing"):
+        fit_encoder(encoder_run, tmp_path, [f"{index}7" for index in range(1, 3)], compute_loss)
+
+
+@pytest.mark.parametrize("model_type", ["mamba", "jamba", "bloom"])
+def test_own_mask_is_not_allowed_for_a_model_that_does_not_obey_it(model_type):
+    is_hybrid = model_type == "jamba"
+    model = create_mixture_of_experts("jamba", **JAMBA_OPTIONS) if is_hybrid else create_model(model_type)
+    with pytest.raises(bodega.InputError, match="does not support packing"):
+        check_packing(model, PackingCollator(PROBE_PACK_LENGTH), batch_size=2, allows_own_mask=True)
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K673: the effect is below the limit")

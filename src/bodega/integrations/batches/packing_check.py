@@ -9,7 +9,7 @@ from typing import Any
 
 import torch
 
-from bodega.integrations.batches.batch_fields import move_to_device
+from bodega.integrations.batches.batch_fields import IGNORED_LABEL, find_first_shape, move_to_device
 from bodega.integrations.batches.collation import Collator
 from bodega.integrations.model.model_tensors import list_trainable_parameters
 from bodega.integrations.parallel.sharding import get_compute_device, is_model_sharded, reshard_model
@@ -20,19 +20,24 @@ _logger = logging.getLogger(__name__)
 PROBE_PACK_LENGTH = 8
 # Of the effect of an item's own tokens. The rounding in a mixture of experts depends on the whole batch.
 _MAX_RELATIVE_EFFECT = 0.05
+_MAX_MASKED_SCORE = -1000.0
 _IDS, _OTHER_IDS, _LAST_ID = [3, 4, 5, 6], [7, 8, 9, 10], 11
 
 _checked_models: weakref.WeakSet[torch.nn.Module] = weakref.WeakSet()
 _cache_restorers = weakref.WeakKeyDictionary[torch.nn.Module, contextlib.ExitStack]()
 
 
-def check_packing(model: torch.nn.Module, collate_items: Collator, batch_size: int) -> None:
+def check_packing(
+    model: torch.nn.Module, collate_items: Collator, batch_size: int, allows_own_mask: bool = False
+) -> list[torch.nn.Module]:
     """Raise InputError if an item's output depends on the previous item of its row. Every rank calls it.
 
-    `collate_items` packs rows of PROBE_PACK_LENGTH tokens. Each model object is checked once.
+    `collate_items` packs rows of PROBE_PACK_LENGTH tokens. A model object that passes is checked once.
+    With `allows_own_mask`, return the modules that pass only with a mask, for `require_item_masks`.
     """
+    masked_modules: list[torch.nn.Module] = []
     if model in _checked_models:
-        return
+        return masked_modules
     for module in _iter_language_models(model):
         if module is not model and is_model_sharded(model):  # FSDP2's first call must be of the root module.
             continue
@@ -42,13 +47,38 @@ def check_packing(model: torch.nn.Module, collate_items: Collator, batch_size: i
             _logger.warning("cannot check that %s keeps packed items apart: %r", type(module).__name__, error)
             continue
         if relative_effect > _MAX_RELATIVE_EFFECT:
-            raise InputError(
-                f"{type(module).__name__} does not support packing: it does not separate the items of a row "
-                "by their position_ids, so a record's loss would depend on other records. Train without "
-                "pack_length, or without packing and padding_free in SFTConfig. If your code builds the "
-                "attention mask itself, pass a collate_fn of your own, which is not checked"
-            )
-    _checked_models.add(model)
+            if not (allows_own_mask and _obeys_item_mask(module, collate_items, min(batch_size, 2))):
+                raise _create_packing_error(module)
+            masked_modules.append(module)
+    if not masked_modules:
+        _checked_models.add(model)
+    return masked_modules
+
+
+@contextlib.contextmanager
+def require_item_masks(modules: list[torch.nn.Module], batch: Any) -> Iterator[None]:
+    """Surround the forward passes of a packed `batch`, in which each module must get a mask of its items.
+
+    The first batch in which two items share a row decides. It empties `modules`, and reads the device.
+    """
+    if not modules or not (forbidden_pairs := _find_forbidden_pairs(batch)).any():
+        yield
+        return
+    masks: dict[torch.nn.Module, list[Any]] = {module: [] for module in modules}
+
+    def record_mask(module: torch.nn.Module, arguments: tuple[Any, ...], options: dict[str, Any]) -> None:
+        shape = find_first_shape((*arguments, options.get("input_ids"), options.get("inputs_embeds")))
+        if shape[:2] == forbidden_pairs[:, 0, 0].shape:
+            masks[module].append(options.get("attention_mask"))
+
+    with contextlib.ExitStack() as hooks:
+        for module in modules:
+            hooks.enter_context(module.register_forward_pre_hook(record_mask, with_kwargs=True))
+        yield
+    for module in modules:
+        if not (masks[module] and all(_separates_items(mask, forbidden_pairs) for mask in masks[module])):
+            raise _create_packing_error(module)
+    modules.clear()
 
 
 def disable_cache(model: torch.nn.Module) -> contextlib.ExitStack:
@@ -67,6 +97,50 @@ def disable_cache(model: torch.nn.Module) -> contextlib.ExitStack:
                 restorer.callback(delattr, module.config, "use_cache")
             module.config.use_cache = False
     return restorer
+
+
+def _create_packing_error(module: torch.nn.Module) -> InputError:
+    return InputError(
+        f"{type(module).__name__} does not support packing: it does not separate the items of a row "
+        "by their position_ids, so a record's loss would depend on other records. Train without "
+        "pack_length, or without packing and padding_free in SFTConfig. If your code builds the "
+        "attention mask itself, pass a collate_fn of your own, which is not checked"
+    )
+
+
+def _create_item_mask(position_ids: torch.Tensor) -> torch.Tensor:
+    """Return whether two tokens belong to one item, with the shape (rows, 1, length, length)."""
+    item_indexes = (position_ids == 0).cumsum(1)
+    return item_indexes[:, None, :, None] == item_indexes[:, None, None, :]
+
+
+def _find_forbidden_pairs(batch: Any) -> torch.Tensor:
+    """Return the pairs of tokens of different items. Padding has no label, and is no item."""
+    item_mask = _create_item_mask(batch["position_ids"])
+    has_label = (item_mask & (batch["labels"] != IGNORED_LABEL)[:, None, None, :]).any(3, keepdim=True)
+    return ~item_mask & has_label & has_label.mT
+
+
+def _separates_items(mask: Any, forbidden_pairs: torch.Tensor) -> bool:
+    """Transformers adds a floating-point `mask` to the attention scores."""
+    if not isinstance(mask, torch.Tensor) or mask.shape[:1] + mask.shape[2:] != forbidden_pairs[:, 0].shape:
+        return False
+    is_attended = mask > _MAX_MASKED_SCORE if mask.is_floating_point() else mask.bool()
+    return not (is_attended & forbidden_pairs.to(mask.device)).any()
+
+
+def _obeys_item_mask(model: Any, collate_items: Collator, row_count: int) -> bool:
+    """A recurrent layer ignores the mask, and a model that expects another shape raises an exception."""
+
+    def collate_with_mask(items: list[Any]) -> dict[str, Any]:
+        batch = dict(collate_items(items))
+        is_masked = ~_create_item_mask(batch["position_ids"])
+        return batch | {"attention_mask": is_masked.to(model.dtype) * torch.finfo(model.dtype).min}
+
+    try:
+        return _measure_relative_effect(model, collate_with_mask, row_count) <= _MAX_RELATIVE_EFFECT
+    except Exception:
+        return False
 
 
 def _get_class(module_name: str, class_name: str) -> Any:

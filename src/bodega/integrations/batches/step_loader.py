@@ -120,12 +120,16 @@ class StepLoader:
         for model in get_account(dataset.task).models:
             self.prepare_packing(model)
 
-    def prepare_packing(self, model: torch.nn.Module) -> None:
-        """Make `model` keep packed items apart, or raise InputError. Call it for a model that loads later."""
+    def prepare_packing(self, model: torch.nn.Module, allows_own_mask: bool = False) -> list[torch.nn.Module]:
+        """Make `model` keep packed items apart, or raise InputError. Call it for a model that loads later.
+
+        `allows_own_mask` and the result are those of `check_packing`.
+        """
         if self.dataset.pack_length or self._has_packing_collator:
             self._packed_models.append(model)
-        if self._has_packing_collator:
-            check_packing(model, PackingCollator(PROBE_PACK_LENGTH), self._batch_size)
+        if not self._has_packing_collator:
+            return []
+        return check_packing(model, PackingCollator(PROBE_PACK_LENGTH), self._batch_size, allows_own_mask)
 
     def disable_caches(self) -> contextlib.ExitStack:
         """With packing, disable the models' cache until the result is closed. A later call supersedes it."""

@@ -21,6 +21,7 @@ from lightning.pytorch.loops.training_epoch_loop import _TrainingEpochLoop
 from lightning.pytorch.utilities.model_helpers import is_overridden
 
 from bodega.integrations.batches.collation import CollatedBatch
+from bodega.integrations.batches.packing_check import require_item_masks
 from bodega.integrations.batches.step_loader import Plan, PlanLength, StepLoader
 from bodega.integrations.batches.task_dataset import TaskDataset
 from bodega.integrations.lightning_trainer.lightning_options import (
@@ -87,7 +88,8 @@ def run_fit(
 
     def train_without_cache(*arguments: Any) -> Any:
         epoch_loop.disable_caches()  # A hook may have set `use_cache`.
-        return run_step(*arguments)
+        with require_item_masks(epoch_loop.masked_modules, epoch_loop.automatic_optimization.batch.data):
+            return run_step(*arguments)
 
     def validate_without_cache() -> Any:
         epoch_loop.disable_caches()  # The validation's own hooks may enable it again.
@@ -132,6 +134,7 @@ class _TaskEpochLoop(_TrainingEpochLoop):
     trainer: Any
     automatic_optimization: "_TaskOptimization"
     recorder: StepRecorder
+    masked_modules: list[torch.nn.Module]  # `training_step` must give each a mask of the packed items.
 
     def __init__(self, trainer: Any, dataset: TaskDataset, loader: StepLoader, plan: Plan) -> None:
         super().__init__(trainer, max_steps=trainer.max_steps)
@@ -154,7 +157,7 @@ class _TaskEpochLoop(_TrainingEpochLoop):
         validate_callbacks(trainer)
         start_attempt(self._dataset.task, find_run_model(module, submodule))
         get_account(self._dataset.task).watch_parameters()
-        self._loader.prepare_packing(module)
+        self.masked_modules = self._loader.prepare_packing(module, allows_own_mask=True)
         self.recorder = self.automatic_optimization.recorder = StepRecorder(
             self._dataset.task,
             module,
