@@ -15,6 +15,28 @@ def list_task_sizes(pauses, records_per_second, statistics=LARGE_SOURCE):
     return sizes
 
 
+def list_overlap_flags(pauses, is_size_fixed=True):
+    """Each task trains for 100 s. An overlapped one has no pause."""
+    sizer, flags = TaskSizer(256, is_size_fixed), []
+    for pause_seconds in pauses:
+        flags.append(sizer.is_overlapped)
+        sizer.add_task(256, TaskTimes(100, 0 if sizer.is_overlapped else pause_seconds), LARGE_SOURCE)
+    return flags, sizer.record_count
+
+
+def test_neither_a_long_nor_a_negligible_pause_is_overlapped():
+    assert list_overlap_flags([20, 1, 3, 3]) == ([False, False, False, True], 256)
+
+
+def test_every_eighth_task_measures_the_pause_again():
+    flags, _ = list_overlap_flags([3] * 9 + [20] * 9)
+    assert flags == [False, *[True] * 7, False, *[True] * 7, False, False]
+
+
+def test_overlapped_tasks_keep_the_size_that_the_measured_pause_needs():
+    assert list_overlap_flags([3] * 6, is_size_fixed=False)[1] == 768
+
+
 def test_tasks_grow_until_the_pause_is_a_hundredth_of_the_training():
     assert list_task_sizes([2] * 4, records_per_second=25) == [1024, 4096, 5000, 5000]
 

@@ -477,6 +477,22 @@ def test_tasks_grow_unless_their_size_is_given(monkeypatch, is_size_fixed):
     )
 
 
+def test_overlapped_tasks_train_each_record_once(monkeypatch):
+    train_task, wait_flags = RecipeTrainer.train_task, []
+
+    def record_wait_flag(trainer, task, wait):
+        wait_flags.append(wait)
+        return train_task(trainer, task, wait)
+
+    monkeypatch.setattr(RecipeTrainer, "train_task", record_wait_flag)
+    monkeypatch.setattr("bodega.client.training.task_sizer._MIN_OVERLAPPED_FRACTION", 0)
+    monkeypatch.setattr("bodega.client.training.task_sizer._MAX_OVERLAPPED_FRACTION", 1e9)
+    write_chats(f"{Path.cwd().name} {index}" for index in range(8))
+    summary = train_rows("--min-update-records", 1, "--records-per-update", 2)
+    assert (summary["accepted_update_count"], summary["trained_record_count"]) == (4, 8)
+    assert wait_flags == [True, False, False, False]
+
+
 def test_a_name_is_never_a_local_path(snapshot_path):
     shutil.copytree(snapshot_path, NAME)
     assert load_recipe("member.toml").model.config.name_or_path == str(snapshot_path)

@@ -294,11 +294,22 @@ async def _run_recipe(
     seconds_per_update: float | None,
     is_size_fixed: bool,
 ) -> None:
-    sizer = TaskSizer(records_per_update)
-    while task := await anext(client.iter_tasks(sizer.record_count, max_seconds=seconds_per_update), None):
-        times = await asyncio.to_thread(trainer.train_task, task.create_blocking_task())
-        if not is_size_fixed:
-            sizer.add_task(task.record_count, times, client.get_statistics())
+    sizer = TaskSizer(records_per_update, is_size_fixed)
+    with unwrap_exception_group():
+        async with asyncio.TaskGroup() as submissions:
+            while task := await anext(
+                client.iter_tasks(sizer.record_count, max_seconds=seconds_per_update), None
+            ):
+                submission, times = await asyncio.to_thread(
+                    trainer.train_task, task.create_blocking_task(), wait=not sizer.is_overlapped
+                )
+                if isinstance(submission, Future):
+                    submissions.create_task(_wait_for_verdict(submission))
+                sizer.add_task(task.record_count, times, client.get_statistics())
+
+
+async def _wait_for_verdict(submission: Future[SubmitResult]) -> None:
+    await asyncio.wrap_future(submission)
 
 
 async def _run_trainer(
@@ -329,14 +340,11 @@ async def _run_trainer(
             allow_other_weights=allow_other_weights,
         )
 
-    async def wait_for_verdict(submission: Future[SubmitResult]) -> None:
-        await asyncio.wrap_future(submission)
-
     with unwrap_exception_group():
         async with asyncio.TaskGroup() as submissions:
             async for task in client.iter_tasks(records_per_update, max_seconds=seconds_per_update):
                 submission = await asyncio.to_thread(train_task, task.create_blocking_task())
-                submissions.create_task(wait_for_verdict(submission))
+                submissions.create_task(_wait_for_verdict(submission))
 
 
 async def _wait_for_training(client: AsyncClient, training: asyncio.Task[None]) -> None:

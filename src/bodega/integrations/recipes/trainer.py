@@ -15,7 +15,7 @@ from bodega.client.task import Task
 from bodega.client.training.task_sizer import TaskTimes
 from bodega.integrations.batches.task_dataset import TaskDataset
 from bodega.integrations.model.task_account import get_records
-from bodega.integrations.model.weights import fetch_base
+from bodega.integrations.model.weights import Submission, fetch_base
 from bodega.integrations.recipes.encoding import RecordEncoder
 from bodega.integrations.recipes.loading import LoadedRecipe
 from bodega.integrations.recipes.packing import create_collator
@@ -55,7 +55,7 @@ class RecipeTrainer:
         sizes = range(1, min(step_size, max_batch_size or _DEFAULT_MAX_BATCH_SIZE) + 1)
         self._batch_size = max(size for size in sizes if step_size % size == 0)
 
-    def train_task(self, task: Task) -> TaskTimes:
+    def train_task(self, task: Task, wait: bool = True) -> tuple[Submission, TaskTimes]:
         start_time, self._training_seconds = time.monotonic(), 0.0
         fetch_base(task)  # The measured rates exclude the download.
         meter = _StepMeter(task)
@@ -64,7 +64,7 @@ class RecipeTrainer:
             self.statistics = meter.add_step(result) or self.statistics
 
         try:
-            train_model(
+            submission = train_model(
                 task,
                 self._model,
                 compute_loss=lambda model, batch: model(**batch, use_cache=False).loss,
@@ -79,6 +79,7 @@ class RecipeTrainer:
                 after_step=record_step,
                 training_context=self._refuse_divergence,
                 allow_rising_loss=True,  # `_refuse_divergence` replaces the weaker check of the step losses.
+                wait=wait,
                 pin_memory=self.device.type == "cuda",
             )
         except torch.OutOfMemoryError as error:
@@ -88,7 +89,8 @@ class RecipeTrainer:
             ) from error
         if statistics := meter.measure_steps() or self.statistics:
             self.statistics = statistics._replace(unsubmitted_record_count=0)
-        return TaskTimes(self._training_seconds, time.monotonic() - start_time - self._training_seconds)
+        pause_seconds = time.monotonic() - start_time - self._training_seconds
+        return submission, TaskTimes(self._training_seconds, pause_seconds)
 
     @contextlib.contextmanager
     def _refuse_divergence(self, dataset: TaskDataset) -> Iterator[None]:
@@ -125,7 +127,7 @@ class RecipeTrainer:
 
     def _create_optimizer(self, task: Task, parameters: list[torch.nn.Parameter]) -> torch.optim.Optimizer:
         section = self._recipe.optimizer
-        create_adamw = functools.partial(torch.optim.AdamW, fused=self.device.type == "cuda")
+        create_adamw = functools.partial(torch.optim.AdamW, fused=self.device.type in ("cuda", "cpu"))
         optimizer_class = create_adamw if section.type == "adamw" else torch.optim.SGD
         learning_rate = task.learning_rate or section.learning_rate
         return optimizer_class(parameters, lr=learning_rate, weight_decay=section.weight_decay)
