@@ -1,6 +1,6 @@
 """A PyTorch model's tensors by name, whichever wrappers a member has put around it."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Container, Mapping
 from typing import Any, TypeAlias
 
 import ml_dtypes
@@ -30,12 +30,13 @@ def list_tensors(model: torch.nn.Module, *, remove_duplicate: bool = True) -> Na
 
     `remove_duplicate` keeps a tied tensor's first name.
     """
+    model = unwrap_model(model)
     state_names: dict[int, list[str]] = {}
-    for name, value in unwrap_model(model).state_dict(keep_vars=True).items():
+    for name, value in model.state_dict(keep_vars=True).items():
         state_names.setdefault(id(value), []).append(name.replace(COMPILED_PREFIX, ""))
     return {
-        (state_names.get(id(tensor)) or [path]).pop(0): tensor
-        for path, tensor in list_tensors_by_path(model, remove_duplicate=remove_duplicate).items()
+        (state_names.get(id(tensor)) or [path.replace(COMPILED_PREFIX, "")]).pop(0): tensor
+        for path, tensor in _list_members(model, state_names, remove_duplicate).items()
     }
 
 
@@ -47,7 +48,12 @@ def list_tensors_by_path(model: torch.nn.Module, *, remove_duplicate: bool = Tru
 
 def list_wrapped_tensors(model: torch.nn.Module, *, remove_duplicate: bool = True) -> NamedTensors:
     """Like `list_tensors`, with all wrappers' prefixes."""
-    persistent_ids = set(map(id, model.state_dict(keep_vars=True).values()))
+    return _list_members(model, set(map(id, model.state_dict(keep_vars=True).values())), remove_duplicate)
+
+
+def _list_members(
+    model: torch.nn.Module, persistent_ids: Container[int], remove_duplicate: bool
+) -> NamedTensors:
     buffers = model.named_buffers(remove_duplicate=remove_duplicate)
     return {
         **dict(model.named_parameters(remove_duplicate=remove_duplicate)),

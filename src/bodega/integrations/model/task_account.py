@@ -135,18 +135,18 @@ class TaskAccount:
         result = as_distributed_task(task).call_task(update_records)
         previous_attempt_number, self._attempt_number, load.mark_count = result
         self._loads[model] = load
+        trainable_parameters = list_trainable_parameters(model)
         for account in _list_accounts():
             is_continued = account is self and self._attempt_number == previous_attempt_number
             if account.loop_finalizers and not is_continued and model in account._loads:
                 with contextlib.suppress(InputError):  # It concerns the attempt that this load ends.
                     account.finish_loops()
             if account is not self:
-                account.record_overwrite(list_trainable_parameters(model), _OTHER_TASK_REASON)
+                account.record_overwrite(trainable_parameters, _OTHER_TASK_REASON)
         for module in model.modules():
             # A TorchScript module does not support `register_load_state_dict_pre_hook`.
-            if names := [
-                name for name, value in module.named_parameters(recurse=False) if value.requires_grad
-            ]:
+            parameters = module._parameters.items()
+            if names := [name for name, value in parameters if value is not None and value.requires_grad]:
                 module._load_state_dict_pre_hooks[_HOOK_ID] = _CheckpointHook(self, module, names)
 
     def _compute_discarded_checksums(self, records: TaskRecords, model: torch.nn.Module) -> Any:
@@ -266,7 +266,7 @@ class TaskAccount:
     def _is_trained_model(self, records: TaskRecords, model: torch.nn.Module) -> bool:
         """Until an optimizer has stepped a loaded model, that is the first one of the attempt."""
         stepped_ids = records.steps.parameter_ids
-        if any(stepped_ids & _list_trainable_ids(candidate) for candidate in [model, *self.models]):
+        if stepped_ids and any(stepped_ids & _list_trainable_ids(item) for item in [model, *self.models]):
             return bool(stepped_ids & _list_trainable_ids(model))
         models = (key for key, load in self._loads.items() if load.mark_count == records.initial_mark_count)
         return model is next(models, None)

@@ -145,8 +145,9 @@ def _load_model(task: AnyTask, model: torch.nn.Module, starts_attempt: bool) -> 
 
     with torch.no_grad():
         layout, metadata = task.wait_on_task(fetch_weights)
-        tensors: NamedTensors = {}
-        task.ranks.call_on_all(lambda: tensors.update(_match_tensors(model, layout)))
+        all_tensors: NamedTensors = {}
+        task.ranks.call_on_all(lambda: all_tensors.update(_list_matching_tensors(model, layout)))
+        tensors = {name: all_tensors[name] for name in layout}
         buffer_names = [name for name, tensor in tensors.items() if is_buffer(tensor)]
         task.call_task(functools.partial(_check_buffers, buffer_names))
         get_account(task).record_load(task, model, starts_attempt)
@@ -156,7 +157,7 @@ def _load_model(task: AnyTask, model: torch.nn.Module, starts_attempt: bool) -> 
             read_error = _load_tensors(task.ranks, tensors, base)
             task.call_task(raise_read_error)
         get_account(task).finish_load(model)
-        check_fingerprint(model, _list_tensors_as_named(model, layout), layout, metadata, task.ranks)
+        check_fingerprint(model, all_tensors, layout, metadata, task.ranks)
     # DDP's constructor writes every parameter, and may run after the load.
     if task.local_task is not None and not (
         torch.distributed.is_available() and torch.distributed.is_initialized()
@@ -327,6 +328,12 @@ def _describe_layout(schema: Mapping[str, TensorSpec]) -> _Layout:
 
 def _match_tensors(model: torch.nn.Module, layout: _Layout) -> NamedTensors:
     """Return the model's tensor for each one of the run's model."""
+    tensors = _list_matching_tensors(model, layout)
+    return {name: tensors[name] for name in layout}
+
+
+def _list_matching_tensors(model: torch.nn.Module, layout: _Layout) -> NamedTensors:
+    """Return all of the model's tensors, or raise InputError if they differ from `layout`."""
     tensors = _list_tensors_as_named(model, layout)
     _check_names(tensors, layout)
     for name, (shape, dtype) in layout.items():
@@ -336,4 +343,4 @@ def _match_tensors(model: torch.nn.Module, layout: _Layout) -> NamedTensors:
                 f"tensor {name!r} has shape {tuple(tensor.shape)} and {tensor.dtype}, but the cluster's "
                 f"model has shape {shape} and {dtype}"
             )
-    return {name: tensors[name] for name in layout}
+    return tensors

@@ -9,11 +9,35 @@ import weakref
 from collections.abc import Callable
 
 import torch
+from torch.utils.hooks import RemovableHandle
 
 from bodega.integrations.steps.optimizer_step import StepFlag
 
 _SAMPLED_PARAMETER_COUNT = 4
 _SAMPLED_VALUE_COUNT = 2**16
+
+
+class GradientHooks:
+    """One hook per parameter, which reports to the current monitor. The iterations of a loop share them."""
+
+    def __init__(self) -> None:
+        self.get_monitor: Callable[[], BackwardMonitor | None] = lambda: None
+        self._parameters: list[torch.Tensor] = []
+        self._handles: list[RemovableHandle] = []
+
+    def attach_hooks(self, parameters: list[torch.Tensor]) -> None:
+        if list(map(id, parameters)) != list(map(id, self._parameters)):
+            self.remove_hooks()
+            self._handles = [
+                parameter.register_hook(functools.partial(_record_gradient, weakref.ref(self), number))
+                for number, parameter in enumerate(parameters)
+            ]
+            self._parameters = parameters
+
+    def remove_hooks(self) -> None:
+        self._parameters = []
+        while self._handles:
+            self._handles.pop().remove()
 
 
 class BackwardMonitor:
@@ -23,17 +47,17 @@ class BackwardMonitor:
     """
 
     def __init__(
-        self, parameters: list[torch.Tensor], on_pass: Callable[[], None], on_clear: Callable[[], None]
+        self,
+        hooks: GradientHooks,
+        parameters: list[torch.Tensor],
+        on_pass: Callable[[], None],
+        on_clear: Callable[[], None],
     ) -> None:
         self._parameters = [parameter for parameter in parameters if parameter.requires_grad]
         self._on_pass, self._on_clear = on_pass, on_clear
-        self._is_open = False  # A hook that KeyboardInterrupt leaves on a parameter does nothing.
         self.reset()
-        self._hooks = [
-            parameter.register_hook(functools.partial(_record_gradient, weakref.ref(self), number))
-            for number, parameter in enumerate(self._parameters)
-        ]
-        self._is_open = True
+        hooks.attach_hooks(self._parameters)
+        hooks.get_monitor, self._is_open = weakref.ref(self), True
 
     def reset(self) -> None:
         self.is_in_pass = False  # It stays True after a pass that has raised an exception.
@@ -45,8 +69,6 @@ class BackwardMonitor:
 
     def close(self) -> None:
         self._is_open = False
-        for hook in self._hooks:
-            hook.remove()
 
     @property
     def pass_count(self) -> int:
@@ -98,6 +120,6 @@ def _is_dense(gradient: torch.Tensor | None) -> bool:
     return gradient is not None and type(gradient) is torch.Tensor and gradient.layout == torch.strided
 
 
-def _record_gradient(reference: weakref.ref[BackwardMonitor], parameter_number: int, _: object) -> None:
-    if (monitor := reference()) is not None and monitor._is_open:
+def _record_gradient(reference: weakref.ref[GradientHooks], parameter_number: int, _: object) -> None:
+    if (hooks := reference()) and (monitor := hooks.get_monitor()) and monitor._is_open:
         monitor._record_gradient(parameter_number)

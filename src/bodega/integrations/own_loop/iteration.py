@@ -8,7 +8,7 @@ from torch.utils._pytree import register_pytree_node
 
 from bodega.integrations.batches.batch_fields import find_first_shape
 from bodega.integrations.batches.collation import CollatedBatch
-from bodega.integrations.own_loop.backward_monitor import BackwardMonitor
+from bodega.integrations.own_loop.backward_monitor import BackwardMonitor, GradientHooks
 from bodega.integrations.own_loop.input_counter import InputCounter
 from bodega.protocol.errors import InputError
 
@@ -22,7 +22,9 @@ optimizer.step(), or say before the step what the gradients contain:
 class Iteration:
     """A step trains all batches but those marked as untrained. It is refused if the loop contradicts that."""
 
-    def __init__(self, batches: list[CollatedBatch], parameters: list[torch.Tensor]) -> None:
+    def __init__(
+        self, batches: list[CollatedBatch], parameters: list[torch.Tensor], hooks: GradientHooks
+    ) -> None:
         self.batches = batches
         self.untrained_positions: set[int] = set()
         self.is_marked_trained = False
@@ -35,7 +37,7 @@ class Iteration:
         self.inputs = InputCounter(self._discard_cleared_inputs)
         self._shapes = [find_first_shape(batch.data) or (len(batch.indexes),) for batch in batches]
         self._flat_sizes = list(map(_count_flattened_rows, batches))
-        self.monitor = BackwardMonitor(parameters, self._record_pass, self._record_clearing)
+        self.monitor = BackwardMonitor(hooks, parameters, self._record_pass, self._record_clearing)
 
     def close(self) -> None:
         self.is_finished = True

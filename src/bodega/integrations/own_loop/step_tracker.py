@@ -11,6 +11,7 @@ import torch
 from bodega.integrations.batches.collation import CollatedBatch
 from bodega.integrations.batches.step_loader import StepLoader
 from bodega.integrations.model.task_account import get_account, get_records
+from bodega.integrations.own_loop.backward_monitor import GradientHooks
 from bodega.integrations.own_loop.iteration import Iteration, StepBatches
 from bodega.integrations.parallel.distributed import AnyTask, as_distributed_task
 from bodega.integrations.parallel.wrappers import find_accelerator, remove_previous_optimizers
@@ -114,6 +115,7 @@ class StepTracker:
             self._account.watch_parameters(list_optimizer_parameters(optimizer))
         self._iteration: Iteration | None = None
         self._iteration_resources = contextlib.ExitStack()
+        self._gradient_hooks = GradientHooks()
         self._step_depth = 0  # An optimizer may call the `step` of its base class.
         self._has_unexplained_iteration = False  # One ended with neither a backward pass nor a statement.
         self._error_flags: dict[str, StepFlag] = {}  # By message. They are on a device until the loop ends.
@@ -156,7 +158,7 @@ class StepTracker:
         self._initial_scale = (
             None if self.get_scaler() is None else read_scale(self.get_scaler(), parameters[0].device)
         )
-        self._iteration = iteration = Iteration(batches, parameters)
+        self._iteration = iteration = Iteration(batches, parameters, self._gradient_hooks)
         resources.callback(iteration.close)
         if (model := self._get_model()) is not None:
             resources.enter_context(iteration.inputs.observe_model(model))
@@ -231,6 +233,7 @@ class StepTracker:
             if is_left and self._task.ranks.count == 1:
                 self._finish_scaler_step()
             self._close_iteration()
+            self._gradient_hooks.remove_hooks()
         if not self._is_attempt_open():
             return
         if self._step_depth:

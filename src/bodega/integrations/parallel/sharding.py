@@ -132,8 +132,9 @@ def are_replicas_equal(ranks: Ranks, tensors: NamedTensors) -> bool:
 
 
 def _list_fsdp_modules(model: torch.nn.Module) -> list[Any]:
-    fsdp = sys.modules.get("torch.distributed.fsdp")
-    return [module for module in model.modules() if isinstance(module, fsdp.FSDPModule)] if fsdp else []
+    if (fsdp := sys.modules.get("torch.distributed.fsdp")) is None or not torch.distributed.is_initialized():
+        return []
+    return [module for module in model.modules() if isinstance(module, fsdp.FSDPModule)]
 
 
 def _check_placements(name: str, parameter: Any, is_managed: bool, rank_count: int) -> None:

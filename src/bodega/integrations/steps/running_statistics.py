@@ -17,7 +17,7 @@ class RunningStatistics:
         self._layers = [
             module
             for module in (() if model is None else model.modules())
-            if any(name in _STATISTIC_NAMES for name, _ in module.named_buffers(recurse=False))
+            if any(name in _STATISTIC_NAMES and value is not None for name, value in module._buffers.items())
         ]
         self._snapshot: dict[tuple[int, str], torch.Tensor] = {}
 
