@@ -94,9 +94,8 @@ worker_pid = pool.apply(os.getpid)
     assert expected_summary in run_trainer(create_member, on_import, on_batch, **options).stdout
 
 
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="K745: they have SIGHUP blocked")
 def test_exit_after_sighup_terminates_only_the_subprocesses_of_the_job(create_member):
-    # Both outlive the command unless they are signalled. The first one holds its stdout open.
+    # Each outlives the command unless it is signalled. Those of the job hold its stdout open.
     on_import = """
 from bodega.client.async_client import AsyncClient
 
@@ -108,7 +107,7 @@ AsyncClient.stop = stop_client
 """
     read_descriptor, write_descriptor = os.pipe()
     on_batch = (
-        "subprocess.Popen(['cat']); "
+        "subprocess.Popen(['cat']); subprocess.Popen(['/bin/cat'], env={}); os.system('sleep 90 &'); "
         "detached = subprocess.Popen(['cat'], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, "
         "start_new_session=True); "
         "open('pid', 'w').write(str(detached.pid)); request_stop(signal.SIGHUP)"
@@ -117,9 +116,12 @@ AsyncClient.stop = stop_client
     with open(read_descriptor) as reader, open(write_descriptor, "w"):
         options = {"stdin": reader, "stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "cwd": directory}
         restore_handler = functools.partial(signal.signal, signal.SIGHUP, signal.SIG_DFL)
-        result = subprocess.run(command, timeout=60, preexec_fn=restore_handler, **options)
+        script = 'cat <&0 >/dev/null 2>&1 & echo $! >earlier_pid; exec "$@"'
+        shell_command = ["bash", "-c", script, "bash", *command]
+        result = subprocess.run(shell_command, timeout=60, preexec_fn=restore_handler, **options)
         assert b"trained 32 in 1 updates" in result.stdout
-        assert psutil.Process(int((directory / "pid").read_text())).status() != psutil.STATUS_ZOMBIE
+        for name in ("pid", "earlier_pid"):
+            assert psutil.Process(int((directory / name).read_text())).status() != psutil.STATUS_ZOMBIE
 
 
 def test_task_is_submitted_after_the_reader_of_the_log_has_exited(create_member):

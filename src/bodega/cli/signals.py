@@ -30,6 +30,7 @@ logger = logging.getLogger(__name__)
 
 ResultT = TypeVar("ResultT")
 
+_COMMAND_PID_VARIABLE = "BODEGA_TRAIN_PID"
 _WORKER_WAIT_TIMEOUT_SECONDS = 5.0
 _USAGE_SAMPLE_COUNT, _USAGE_SAMPLE_SECONDS = 10, 0.02
 
@@ -169,6 +170,28 @@ class DeferredSignal:
 
     def _record_signal(self, *_: object) -> None:
         self._has_arrived = True
+
+
+def track_subprocesses() -> Callable[[], object]:
+    """Return a function after whose call the exit terminates the job's processes that start from now on.
+
+    They have SIGHUP blocked, so they would outlive a closed terminal. An orphan is known by its environment.
+    """
+    earlier_children = set(psutil.Process().children())  # A shell may have started them before its `exec`.
+    os.environ[_COMMAND_PID_VARIABLE] = pid_text = str(os.getpid())
+
+    def terminate_subprocesses() -> None:
+        children = set(psutil.Process().children()) - earlier_children
+        for process in psutil.process_iter():
+            with contextlib.suppress(psutil.Error, ProcessLookupError):
+                is_in_job = process.pid != os.getpid() and os.getpgid(process.pid) == os.getpgrp()
+                if is_in_job and (
+                    process in children or process.environ().get(_COMMAND_PID_VARIABLE) == pid_text
+                ):
+                    process.terminate()
+
+    # With a negative priority, it follows the trainer's exit handlers and the end of its workers.
+    return lambda: multiprocessing.util.Finalize(None, terminate_subprocesses, exitpriority=-1000)
 
 
 def exit_with_children(signal_number: int, _: object) -> None:

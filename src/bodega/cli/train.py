@@ -27,6 +27,7 @@ from bodega.cli.signals import (
     exit_on_worker_deadlock,
     exit_with_children,
     isolate_forked_processes,
+    track_subprocesses,
 )
 from bodega.cli.training_progress import TrainingProgress
 from bodega.cli.user_functions import load_function, redirect_stdout_to_stderr
@@ -168,6 +169,7 @@ def train_records(
     if trainer_name and delay_seconds_per_record:
         raise click.UsageError("--delay-seconds-per-record applies only to the fake trainer")
     click.get_current_context().with_resource(ignore_log_errors())  # Also for the lines after the summary.
+    terminate_subprocesses_at_exit = track_subprocesses()
     with (
         redirect_stdout_to_stderr(),
         block_interrupts_in_workers(),
@@ -251,9 +253,13 @@ def train_records(
             exit_on_worker_deadlock(lambda: client.is_stopping) if trainer else contextlib.nullcontext()
         )
 
+        def handle_hangup() -> None:
+            terminate_subprocesses_at_exit()
+            client.stop()
+
         async def run_client() -> dict[str, Any]:
             warning.add_loop_handler(client.stop)  # A SIGTERM may follow, and counts as the first.
-            hangup.add_loop_handler(client.stop)
+            hangup.add_loop_handler(handle_hangup)
             return await _run_client(client, train, get_step_statistics)
 
         with watchdog, isolate_forked_processes():
