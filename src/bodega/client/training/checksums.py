@@ -12,7 +12,7 @@ import numpy as np
 from bodega.protocol.errors import InputError, InvariantError
 
 _MAX_BLOCK_COUNT = 4096  # Per tensor. Each block's sum has its own multiplier, so positions matter.
-_MAX_BATCH_BYTES = 2**25  # The temporary memory of one batch on an accelerator.
+_MAX_BATCH_BYTES = 2**25  # On an accelerator, of a batch's copy, and of its blocks' sums and products.
 _SAMPLE_STRIDE = 2_654_435_761  # A prime, so the sample of a matrix has all rows and columns.
 
 _Layout: TypeAlias = tuple[Any, Any, Any]  # A tensor's shape, dtype and device.
@@ -104,12 +104,27 @@ def _scan_on_host(tensors: Sequence[Any], sample_length: int, needs_checksums: b
 
 
 def _scan_on_device(tensors: Sequence[Any], sample_length: int, needs_checksums: bool) -> Scan:
-    rows = _stack_rows(tensors)
-    indices = _get_sample_indices(rows.shape[1], sample_length, rows.device) if sample_length else None
-    return Scan(
-        _compute_row_checksums(rows) if needs_checksums else None,
-        rows.index_select(1, indices) if sample_length else None,
-    )
+    """A large tensor needs one call for its blocks' sums and one for its sample. The rest is shared."""
+    first, block_sums, samples = tensors[0], [], []
+    copy_count = max(1, _MAX_BATCH_BYTES // max(1, first.nbytes))
+    for start in range(0, len(tensors), copy_count):
+        rows = _stack_rows(tensors[start : start + copy_count])
+        if needs_checksums:
+            block_sums.append(_sum_blocks(rows))
+        if sample_length:
+            samples.append(
+                rows.index_select(1, _get_sample_indices(first.numel(), sample_length, first.device))
+            )
+        del rows  # Otherwise two copies would exist at once.
+    checksums = None
+    if needs_checksums:
+        sums = _concatenate_rows(block_sums)
+        checksums = (sums * _get_multipliers(first.device)[: sums.shape[1]]).sum(1)
+    return Scan(checksums, _concatenate_rows(samples) if samples else None)
+
+
+def _concatenate_rows(parts: list[Any]) -> Any:
+    return parts[0] if len(parts) == 1 else sys.modules["torch"].cat(parts, out=parts[0].new_empty(0))
 
 
 @functools.lru_cache(maxsize=1024)  # Copying the indices to a device synchronizes with it.
@@ -124,9 +139,9 @@ def _plan_batches(layouts: tuple[_Layout, ...]) -> tuple[list[list[int]], Any]:
     for index, layout in enumerate(layouts):
         groups[layout].append(index)
     batches: list[list[int]] = []
-    for (shape, dtype, _), indices in groups.items():
-        # A tensor needs its copy, and per block a sum, its conversion to int64 and an int64 product.
-        byte_count = shape.numel() * dtype.itemsize + 24 * min(shape.numel(), _MAX_BLOCK_COUNT)
+    for (shape, _, _), indices in groups.items():
+        # A block needs its sum, the sum's conversion to int64 and an int64 product.
+        byte_count = 24 * min(shape.numel(), _MAX_BLOCK_COUNT)
         batch_size = max(1, _MAX_BATCH_BYTES // max(1, byte_count))
         batches += (indices[start : start + batch_size] for start in range(0, len(indices), batch_size))
     result_indices = np.argsort(np.concatenate(batches))
@@ -142,7 +157,7 @@ def _stack_rows(tensors: Sequence[Any]) -> Any:
     return values.reshape(len(tensors), tensors[0].numel())
 
 
-def _compute_row_checksums(rows: Any) -> Any:
+def _sum_blocks(rows: Any) -> Any:
     torch, value_count = sys.modules["torch"], rows.shape[1]
     bits = rows.view(getattr(torch, f"int{8 * rows.element_size()}"))
     if value_count > _MAX_BLOCK_COUNT:
@@ -152,8 +167,8 @@ def _compute_row_checksums(rows: Any) -> Any:
         sums = bits[:, :tail_start].unflatten(1, (-1, block_length)).sum(2, dtype=bits.dtype)
         if tail_start < value_count:
             sums = torch.cat([sums, bits[:, tail_start:].sum(1, keepdim=True, dtype=bits.dtype)], 1)
-        bits = sums
-    return (bits * _get_multipliers(bits.device)[: bits.shape[1]]).sum(1)
+        return sums
+    return bits
 
 
 @functools.cache
