@@ -110,6 +110,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [What a task costs on the trainer's device](device-overhead.md)
 - [Continuity replaces the search for checkpoints](continuity.md)
 - [The connectors' overhead](connector-overhead.md)
+- [Why `--trainer` has no supervisor process](supervised-trainer.md)
 - [Batched checksums, an eager packing check and packed recipes](batched-checksums.md)
 - [Lightning on the planner](lightning-connector.md)
 - [Recipes: fine-tuning without code](recipes.md)
@@ -648,7 +649,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [K655: a copy beside a schedule can lack an intact restore point](k655-copy-beside-a-schedule.md)
 - [K660: a server from a copy that has served stays out of its groups](k660-copy-that-has-served-stays-out.md)
 - [K663: one full disk made `up` time out](k663-full-disk-blocks-up.md)
-- [K670: `fit_task` refuses packing for a module that builds its own mask](k670-own-packing-mask.md)
+- [K670: `fit_task` refused packing for a module that builds its own mask](k670-own-packing-mask.md)
 - [K671: an earlier answer such as `reasoning </think> answer` is refused](k671-lone-end-tag.md)
 - [K672: a moving average of two small steps is refused as a checkpoint](k672-short-moving-average.md)
 - [K673: the packing check accepts a hybrid model with random weights](k673-hybrid-model-passes-packing-check.md)

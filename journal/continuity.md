@@ -43,8 +43,9 @@ Forty small programs ran on both releases, with an exact F32 model, an exact BF1
 | Normalizes a small layer that has its own optimizer | Accepted | Refused | Half of the values were counted per optimizer, and are now counted over all. |
 | Has a local parameter of the shape of a frozen tensor | Accepted | Refused | They differ only if the parameter started from that tensor's base. |
 
-Evicting the logs of freed copies would end K865, but an optimizer's reference cycles then made the verdict depend on the garbage collector, so that was dropped.
-Beyond 16 logs, a copy instead gets one if it starts exactly at the last state of the newest log with its layouts, and replaces the previous such log. A copy that lacks steps thus stays refused, but so does an edited one.
+A limit of 16 logs refused a task that steps more copies of its model, since the submitted copy had none (K865). Evicting the logs of freed copies made the verdict depend on the garbage collector, through an optimizer's reference cycles.
+Logging only an exact copy of the newest log still refused an edited copy, and layers with their own optimizers. Now every copy has a log: the first 16 stay, and so do the latest 1,024, with short samples that need about 64 MB in all.
+At the submission, a later log is dropped if a further copy has stepped from its last state, or an earlier one from its first. So an exact copy that lacks steps stays refused. An inexact one passes, as it does among the first 16 (K300).
 
 A `DeclaredBatch` of `SFTTrainer` hid a template that omits text. A row that equals the trainer's own rendering of a chat shows which template was used, so that chat is checked. That missed another template, added text and truncation, all of which 0.6.0 had refused (K866). So the observer of `apply_chat_template` is back beside it, although it reads a stack frame for a method that was bound earlier.
 

@@ -10,6 +10,7 @@
 
 **Test.** `test_sighup_to_the_whole_job_is_a_stop_unless_it_is_ignored` in `tests/client/test_command_signals.py`.
 
-**K745, an open regression.** A model testing this fix found that a background subprocess of the trainer outlives the command, because it has SIGHUP blocked. That is the lesser bug, so the fix stays.
-An attempt sent SIGTERM at exit to the descendants in the command's process group. It also ended the shell's own processes, as in `nohup server & exec bodega train`, and was taken back. Skipping those that existed at the start was not tried.
-The strict xfail is `test_exit_after_sighup_terminates_only_the_subprocesses_of_the_job`.
+**K745, a regression.** A model testing this fix found that a background subprocess of the trainer outlived the command, because it has SIGHUP blocked.
+An attempt sent SIGTERM at exit to the descendants in the command's process group. It also ended the shell's own processes, as in `nohup server & exec bodega train`, and was taken back.
+After a hangup, the exit now terminates the group's processes that are new children or have inherited `BODEGA_TRAIN_PID`. The variable also finds the orphan of `os.system("program &")`, which is no descendant.
+This follows the exit handler of `multiprocessing`, whose pool could wait for a lock that a terminated worker holds. The test is `test_exit_after_sighup_terminates_only_the_subprocesses_of_the_job`.

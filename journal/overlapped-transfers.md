@@ -22,6 +22,20 @@ is trained only once, so a run that trains all of its records ends with the wors
 
 My first simulation gave an uploading task its own session, and overstated the cost (2.092 instead of 2.079). In the ledger a session's next task replaces its previous one.
 
+## Recipes
+
+A recipe [sizes its tasks](connector-overhead.md#between-tasks) so that the pause is 1% of the training time, but a small source, a slow link or a stated size can prevent that. The same simulation, with four seeds:
+
+| Overlapped upload, and age of the version | Held-out loss | Mean cost |
+|---|---|---|
+| 0, 0 | 2.028, 2.024, 2.026, 2.028 | |
+| 0.005, 0.015 | 2.031, 2.029, 2.031, 2.032 | 0.005 |
+| 0.015, 0.025 | 2.033, 2.031, 2.033, 2.035 | 0.007 |
+| 0.03, 0.05 | 2.037, 2.039, 2.039, 2.041 | 0.013 |
+
+I had expected the smallest overlap to be free, and it is not. So a recipe overlaps only a pause of 1.5 to 4% of the task: a shorter one keeps 98% of the rate anyway, and a longer one costs over 0.3% of the loss.
+An overlapped task hides its pause, so every eighth one waits and measures it again. A member with a large share of the run still waits for its own update, as the client decides for every trainer.
+
 ## The prefetch
 
 `TaskDataset` reads its whole task at once. The model cache took that for the task's end and cancelled its timer, so these loops never prefetched. I first
