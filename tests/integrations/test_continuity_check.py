@@ -14,6 +14,7 @@ import torch
 import transformers
 
 import bodega
+from bodega.client.training import weight_log
 from bodega.integrations.huggingface import train_task
 from bodega.integrations.lightning import fit_task
 from bodega.integrations.pytorch import edit_weights
@@ -32,6 +33,13 @@ class CountingModule(CountingModel, lightning.LightningModule):
 
     def configure_optimizers(self):
         return torch.optim.SGD(self.parameters(), lr=1)
+
+
+@pytest.fixture(autouse=True)
+def clear_known_states():
+    """An earlier test's cluster has had the same counts, which would be a checkpoint of another task."""
+    weight_log._known_states.clear()
+    weight_log._unread_logs.clear()
 
 
 def encode_row(row):
