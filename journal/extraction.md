@@ -25,6 +25,7 @@ and `<choice>` would give both spellings in a row. [extraction.md](../docs/extra
 | The 45 EPUB 3 samples of the IDPF | None was refused. The first version dropped inline SVG, which holds all the text of one comic. |
 
 One member then trained the British Library's pages, that book and two packagings of *Moby-Dick* in a run of passages: 24,337 passages, of which 13,548 were distinct.
+17,000 damaged or random files gave a text or an error that names the file, and no other exception.
 No real file with a `ReadingOrder` or an `IDNEXT` was at hand, so those follow the schema of ALTO 4.4, and only the tests have them.
 
 ## Speed

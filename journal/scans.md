@@ -64,7 +64,7 @@ No matcher loses 0.001% of unrelated novels, so that column decides nothing.
 
 ### Wrong guesses
 
-- **That bands would match everything.** They need a unit whose boundaries survive the errors, and HathiTrust's text has no paragraphs. With sentences, a lost full stop or a page's remains change the unit itself, and short sentences have no band. They also lose the most news.
+- **That bands would match everything.** They need a unit whose boundaries survive the errors, and HathiTrust's text has no paragraphs. So they were built on sentences, where a lost full stop changes the unit itself, and a short one has no band. Bands of paragraphs were not measured here. Those of sentences lose the most news.
 - **That a fingerprint confirms a gap.** Four fingerprints, and chunks, met both bounds on the tuning half, and then missed on ICDAR's books. Short windows survive more errors, but a large registry has them anyway.
   This is the share of five novels' sentences that four fingerprints confirm, although nobody has trained them:
 

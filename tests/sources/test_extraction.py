@@ -77,7 +77,8 @@ def create_epub(*bodies, doctype=""):
     [
         ("<head>One</head><p>A <hi>b</hi>old\n\t word,\u00a0too.</p>", "One\n\nA bold word,\u00a0too."),
         ("<p><choice> <sic>teh</sic> <corr>the</corr> </choice>n <sic>adn</sic></p>", "then adn"),
-        ("<p><app><lem>red</lem><rdg>read</rdg></app> <subst><del>a</del> <add>b</add></subst></p>", "red b"),
+        ("<app><lem>red</lem><rdg>read</rdg></app>", "red"),
+        ("<subst><del>a</del><add>b</add><add>c</add></subst>", "bc"),
         ('<p>in\n<lb break="no"/> side<lb/>well-\n<lb/>known - <lb/>x</p>', "inside well-known - x"),
         ("<p>Ge\u00ad<lb/>\n<fw>12 HEAD</fw><pb/>schichte</p>", "Geschichte"),
         ('<p>Trea<g ref="char:EOLhyphen"/>sure <gap><desc>1 word</desc></gap></p>', "Treasure …"),
@@ -102,6 +103,11 @@ def test_units_and_notes_are_chosen(extract_files):
 def test_declared_encoding_is_used(extract_files, encoding):
     text = f'<?xml version="1.0" encoding="{encoding}"?>{create_tei("café")}'
     assert extract_files({"book.xml": text.encode(encoding)}) == ["café"]
+
+
+def test_default_attributes_of_a_dtd_are_not_copied(extract_files):
+    doctype = '<!DOCTYPE TEI [<!ATTLIST lb break CDATA "no">]>'
+    assert extract_files({"book.xml": doctype + create_tei("a<lb/>b")}) == ["a b"]
 
 
 def test_long_document_is_divided_between_paragraphs(extract_files, monkeypatch):
@@ -204,6 +210,8 @@ INVALID_FILES = {
     "unknown entity &c;": '<!DOCTYPE TEI SYSTEM "other.dtd">' + create_tei("&c;"),
     "cannot be parsed as XML: no element found: line 1": create_tei("<p>Lost</p>" * 9000)[:-6],
     "multi-byte encodings": '<?xml version="1.0" encoding="Shift_JIS"?><TEI/>',
+    "namespace of over 1,024": create_tei(f'<p xmlns="{"a" * 1025}"/>'),
+    "lists over 5 items": create_epub("A", "B", "C"),
     "nested over 256": create_tei("<p>" * 300 + "</p>" * 300),
     "a page has over 1,000 elements": create_alto(create_block("word " * 1000)),
     "encrypted (DRM)": add_encryption("text/part%200.xhtml"),
@@ -217,6 +225,7 @@ INVALID_FILES = {
 @pytest.mark.parametrize("expected_message", INVALID_FILES)
 def test_invalid_file_is_named_or_skipped_whole(extract_files, tmp_path, monkeypatch, expected_message):
     monkeypatch.setattr(epub, "MAX_DECOMPRESSED_BYTES", 10_000)
+    monkeypatch.setattr(epub, "MAX_PACKAGE_ITEMS", 5)
     monkeypatch.setattr(alto, "MAX_PAGE_ELEMENTS", 1000)
     content = INVALID_FILES[expected_message]
     name = "b.xml" if isinstance(content, str) else "b.epub"

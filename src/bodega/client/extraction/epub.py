@@ -1,6 +1,7 @@
 """Reads the content documents of an EPUB 2 or 3 file, in the order of its spine."""
 
 import contextlib
+import itertools
 import posixpath
 import urllib.parse
 import zipfile
@@ -13,6 +14,7 @@ from bodega.client.extraction.paragraphs import Paragraph, Role, Style
 from bodega.client.extraction.xml_events import Attributes, ExtractionError, iter_events, iter_start_tags
 
 MAX_DECOMPRESSED_BYTES = 256 * 2**20  # Of all entries that are read, which excludes images and fonts.
+MAX_PACKAGE_ITEMS = 2**17
 
 _ENCRYPTION_PATH = "META-INF/encryption.xml"
 _STYLES = paragraphs.index_styles(
@@ -71,7 +73,11 @@ class _Container:
 
     def list_elements(self, path: str, *names: str) -> list[tuple[str, Attributes]]:
         with self.open_entry(path) as stream:
-            return [tag for tag in iter_start_tags(stream) if tag[0] in names]
+            tags = (tag for tag in iter_start_tags(stream) if tag[0] in names)
+            elements = list(itertools.islice(tags, MAX_PACKAGE_ITEMS + 1))
+            if len(elements) > MAX_PACKAGE_ITEMS:
+                raise ExtractionError(f"it lists over {MAX_PACKAGE_ITEMS:,} items")
+            return elements
 
     def list_content_paths(self) -> list[str]:
         if not (root_files := self.list_elements("META-INF/container.xml", "rootfile")):

@@ -18,7 +18,7 @@ _STYLES = paragraphs.index_styles(
         paragraphs.LINE: "addrLine castItem item l row salute signed speaker",
         paragraphs.SPACED: "cell docAuthor docDate docEdition label space stage",
         paragraphs.NOTE: "figure note",
-        Style(Role.CHOICE): "app choice rdgGrp subst",
+        Style(Role.CHOICE): "app choice rdgGrp",
         Style(Role.SKIPPED, "…"): "gap",
         paragraphs.SKIPPED: "binaryObject del desc facsimile figDesc fs fw index interpGrp metamark "
         "rt sourceDoc spanGrp standOff teiHeader wit witDetail",

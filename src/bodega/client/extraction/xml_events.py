@@ -8,6 +8,7 @@ from xml.parsers import expat
 from bodega.client.sources.payloads import MAX_RECORD_BYTES
 
 MAX_DEPTH = 256
+MAX_NAMESPACE_LENGTH = 1024  # Expat copies it into each name.
 
 Attributes = dict[str, str]
 # A start tag is its name and its attributes, text is a string, and an end tag is None. The name of an element
@@ -21,6 +22,11 @@ class ExtractionError(Exception):
 
 def _refuse_entity(name: str, *_: object) -> NoReturn:
     raise ExtractionError(f"it declares the entity {name!r}, and declared entities are never expanded")
+
+
+def _check_namespace(_: str | None, uri: str | None) -> None:
+    if len(uri or "") > MAX_NAMESPACE_LENGTH:
+        raise ExtractionError(f"it has a namespace of over {MAX_NAMESPACE_LENGTH:,} characters")
 
 
 def iter_events(stream: IO[bytes], chunk_bytes: int = 2**16) -> Iterator[Event]:
@@ -45,6 +51,8 @@ def iter_events(stream: IO[bytes], chunk_bytes: int = 2**16) -> Iterator[Event]:
 
     parser = expat.ParserCreate(namespace_separator=" ")
     parser.buffer_text = True
+    parser.specified_attributes = True  # A DTD's default value would be copied to each element.
+    parser.StartNamespaceDeclHandler = _check_namespace
     parser.StartElementHandler = start_element
     parser.EndElementHandler = end_element
     parser.CharacterDataHandler = events.append
