@@ -62,7 +62,9 @@ async def measure_join(arguments, state_directory):
         preload_directory=arguments.preload_directory,
         settings={"index": {"direct_reads": True}},
     )
-    spec = CorpusSpec(arguments.records, 1, 0.0, 0, arguments.preload, PRELOADED_FRACTION * bool(preloaded_count))
+    spec = CorpusSpec(
+        arguments.records, 1, 0.0, 0, arguments.preload, PRELOADED_FRACTION * bool(preloaded_count)
+    )
     corpus = ChunkedCorpus(0, spec, arguments.shards)
     async with start_testbed(options, flush_when_idle=False) as testbed:
         await testbed.wait_until_quiescent()

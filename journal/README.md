@@ -75,6 +75,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [Taking over records that nobody has asked for](takeover-of-unasked-records.md)
 - [Notices go to the holders of a freed tag](notices-to-holders.md)
 - [Reading the holders of claimed tags before they expire](holder-cache.md)
+- [One large join](large-join.md)
 - [The default shard count, and its upper limit](shard-count.md)
 - [What an update covers](client-tasks.md)
 - [500,000 records per second through the public API](client-throughput.md)

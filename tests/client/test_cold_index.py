@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from bodega.client.pipeline.done_sweep import DoneSweep
+from bodega.client.pipeline.registrar import Registrar
 from bodega.index.manifest import IndexKind
 from bodega.index.page_cache import ResidencySampler
 from bodega.protocol.records.tags import decode_tags
@@ -100,3 +101,19 @@ async def test_sweep_does_not_wait_for_members_with_small_registrations(harness,
         start_time = harness.get_time()
         await harness.wait_until(lambda: large.get_statistics().registered_record_count == len(texts))
         assert harness.get_time() - start_time < 3
+
+
+@simulate(shard_count=20)
+async def test_distant_member_has_more_registrations_in_flight_up_to_a_limit(harness, monkeypatch):
+    register_entries, call_counts = Registrar._register_entries, []
+
+    async def register_slowly(registrar, *arguments):
+        call_counts.append(len(registrar.calls.calls))
+        await asyncio.sleep(0.3)
+        await register_entries(registrar, *arguments)
+
+    monkeypatch.setattr(Registrar, "_register_entries", register_slowly)
+    texts = create_texts(2000)
+    async with harness.create_client(texts, register_tag_count=20, max_registrations_in_flight=2) as client:
+        await harness.wait_until(lambda: client.get_statistics().registered_record_count == len(texts), 60)
+    assert (max(call_counts[:2]), max(call_counts)) == (2, 16)

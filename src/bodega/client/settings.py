@@ -40,7 +40,9 @@ class ClientSettings(msgspec.Struct, frozen=True, kw_only=True):
     stall_seconds: float = 1.0
 
     register_tag_count: int = MAX_REGISTER_TAGS
-    max_registrations_in_flight: int = 8  # While servers queue them, an urgent one is sent in addition.
+    # It grows to at most 8 times this while answers arrive quickly. While servers queue the calls, an urgent
+    # one is sent in addition.
+    max_registrations_in_flight: int = 8
 
     # No new records are claimed while this many are contested.
     max_contested_record_count: int = 2_000_000

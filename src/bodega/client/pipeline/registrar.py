@@ -1,6 +1,7 @@
 """Registers tagged records, which sorts them into done, unique and shared."""
 
 import asyncio
+import collections
 import math
 
 import numpy as np
@@ -23,6 +24,10 @@ _TAGS_PER_STALL_TIMEOUT = 4096  # A large request waits for its disk reads, whic
 _OVERLOAD_MEMORY_SECONDS = 30.0  # Outlasts a change of leaders, which empties the queues.
 FIRST_REQUEST_TAG_COUNT = 4000  # It needs no credit, so training starts however many members are joining.
 _SLACK_SECONDS = 5.0  # Of all requests but the one that a trainer short of records waits for.
+# The limit of calls grows to the number of answers in this time, up to this multiple of its setting. So the
+# calls of all members exceed their settings by at most this much of the servers' work (journal/large-join.md).
+_WINDOW_SECONDS = 2.0
+_MAX_WINDOW_FACTOR = 8
 
 
 class Registrar:
@@ -38,6 +43,8 @@ class Registrar:
         self._is_idle = np.ones(backlog.shard_count, np.bool_)
         self._max_token_count = self._token_count = _PARTIAL_REQUEST_BURST_PER_SHARD * backlog.shard_count
         self._overload_end_time = -math.inf
+        max_window = _MAX_WINDOW_FACTOR * settings.max_registrations_in_flight
+        self._answer_times = collections.deque[float](maxlen=max_window)  # Of full requests, oldest first.
         self._urgent_call: ShardCall | None = None
         self.calls = ShardCalls(backlog.shard_count, backlog.changed.notify_waiters)
 
@@ -100,8 +107,10 @@ class Registrar:
 
         A queued call may wait a minute for a sweep, so an urgent one is then allowed beyond the limit.
         """
-        max_count = self._settings.max_registrations_in_flight
         now = asyncio.get_running_loop().time()
+        while self._answer_times and self._answer_times[0] < now - _WINDOW_SECONDS:
+            self._answer_times.popleft()
+        max_count = max(self._settings.max_registrations_in_flight, len(self._answer_times))
         if self._router.has_queued_call(RegisterTags, self._settings.stall_seconds):
             self._overload_end_time = now + _OVERLOAD_MEMORY_SECONDS
         if now < self._overload_end_time:
@@ -134,6 +143,8 @@ class Registrar:
         self._history.observe_mark(result.mark)
         self.calls.remove_call(call)
         self._is_idle[shard] = True
+        if len(entries) == self._settings.register_tag_count:
+            self._answer_times.append(asyncio.get_running_loop().time())
         sharing = np.empty(len(entries), np.uint8)  # The queues keep the source's order, for its reads.
         sharing[order] = np.frombuffer(result.sharing, np.uint8)
         states = np.full(len(entries), RecordState.UNIQUE, np.uint8)
