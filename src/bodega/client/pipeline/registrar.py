@@ -25,7 +25,7 @@ _OVERLOAD_MEMORY_SECONDS = 30.0  # Outlasts a change of leaders, which empties t
 FIRST_REQUEST_TAG_COUNT = 4000  # It needs no credit, so training starts however many members are joining.
 _SLACK_SECONDS = 5.0  # Of all requests but the one that a trainer short of records waits for.
 # The limit of calls grows to the number of answers in this time, up to this multiple of its setting. So the
-# calls of all members exceed their settings by at most this much of the servers' work (journal/large-join.md).
+# calls of all members exceed their settings by at most this much server time (journal/large-join.md).
 _WINDOW_SECONDS = 2.0
 _MAX_WINDOW_FACTOR = 8
 
