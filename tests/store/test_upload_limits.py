@@ -68,3 +68,17 @@ def test_backlog_limit_counts_the_stored_size_of_updates(tmp_path, estimated_byt
             await send_chunks(cluster, "update.1.d", cluster.create_update()[1])
 
     run_scenario(tmp_path, scenario, store_count=1, max_pending_bytes=3000)
+
+
+def test_a_store_without_a_pending_update_estimates_the_backlog_from_the_offered_one(tmp_path):
+    async def scenario(cluster):
+        admission = cluster.services["store-0"]._admission
+        admission._update_byte_count = admission._limits.max_update_bytes = 32_000  # Without sampling.
+        admission._limits.update_byte_count = 32_000
+        for update_id in ("a", "b"):
+            cluster.ledger.accept_update(update_id, bytes(32))
+        await cluster.wait_for_collection()
+        assert cluster.get_metric("store-0", "pending_update_count") == 2
+        assert await send_chunks(cluster, "update.1.c", cluster.create_update()[1])
+
+    run_scenario(tmp_path, scenario, store_count=1, max_pending_bytes=32_000)

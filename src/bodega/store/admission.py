@@ -45,7 +45,7 @@ class Admission:
         self._collector = collector
         self._settings = settings
         self._update_byte_count = update_byte_count
-        self._pending_update_bytes = update_byte_count
+        self._pending_update_bytes = 0
         self._pending_size_pass_count = 0  # Of the collector, when that size was computed.
         self._limits = limits
         self._get_limit = context.get_limit
@@ -69,13 +69,16 @@ class Admission:
         return min(max_count, -(-backlog_bytes // self._estimate_pending_update_bytes()))
 
     def _estimate_pending_update_bytes(self) -> int:
-        """Return the mean size of the pending updates here. Sampling and exact tensors change it."""
+        """Return the mean size of the pending updates here. Sampling and exact tensors change it.
+
+        In a large cluster a store often holds none of them, and then takes the size of the last offered one.
+        """
         collector, blobs = self._collector, self._storage.index.blobs
         if self._pending_size_pass_count != collector.pass_count:
             sizes = [blob.info.byte_count for key in collector.pending_updates if (blob := blobs.get(key))]
-            self._pending_update_bytes = sum(sizes) // len(sizes) if sizes else self._update_byte_count
+            self._pending_update_bytes = sum(sizes) // max(1, len(sizes))
             self._pending_size_pass_count = collector.pass_count
-        return self._pending_update_bytes
+        return self._pending_update_bytes or self._limits.update_byte_count
 
     @property
     def spare_byte_count(self) -> int:
@@ -128,8 +131,8 @@ class Admission:
         if info.key not in self._storage.index.blobs:
             try:
                 if info.session_id is not None:
-                    self._check_quotas(info, is_replica)
                     self._limits.record_update_size(info.byte_count)
+                    self._check_quotas(info, is_replica)
                 self._check_space(info, is_replica)
             except RequestRefusedError:
                 if info.session_id is None:
