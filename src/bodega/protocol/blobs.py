@@ -1,6 +1,7 @@
 """Names and receipts of the blobs in the update store."""
 
 import enum
+import functools
 import re
 from typing import Annotated, NamedTuple
 
@@ -85,6 +86,7 @@ def format_model_blob_name(version: int, digest: bytes, kind: BlobKind = BlobKin
     return f"{kind}.{version}.{digest.hex()}"
 
 
+@functools.lru_cache(maxsize=2**13)  # Every read of a download parses its name.
 def parse_blob_name(blob_name: str, digest: bytes) -> ParsedBlobName:
     match = _match_blob_name(blob_name)
     if match is None or (match[1] != BlobKind.UPDATE and match[3] != digest.hex()):

@@ -355,23 +355,20 @@ class BlobStorage:
         if not is_directory(self._directory):
             logger.error("recreating %s, which was deleted", self._directory)
             await asyncio.to_thread(self._create_directory)
-        sealed_files = {
-            path: blobs for path, blobs in self.index.file_blobs.items() if path is not self.log.active_path
-        }
-        if paths := [
-            path for path, blobs in sealed_files.items() if not blobs and path not in self.suspect_files
-        ]:
+        # A list, since hashing the paths of a large model's files would be most of a pass.
+        sealed_files = [item for item in self.index.file_blobs.items() if item[0] is not self.log.active_path]
+        if paths := [path for path, blobs in sealed_files if not blobs and path not in self.suspect_files]:
             await asyncio.to_thread(lambda: list(map(_delete_file, paths)))
             for path in paths:
                 del self.index.file_blobs[path]
         self._measure_free_space()
         # Most blobs are deleted within seconds, so the newest segments empty without being copied.
-        segments = [path for path, blobs in sealed_files.items() if blobs and path.suffix == SEGMENT_SUFFIX]
+        segments = [blobs for path, blobs in sealed_files if blobs and path.name.endswith(SEGMENT_SUFFIX)]
         if len(segments) > 2:
-            path = min(segments[:-2], key=lambda path: len(sealed_files[path]))
-            live_byte_count = sum(blob.info.byte_count for blob in sealed_files[path].values())
+            live_blobs = list(min(segments[:-2], key=len).values())
+            live_byte_count = sum(blob.info.byte_count for blob in live_blobs)
             if live_byte_count < _COMPACTION_LIVE_FRACTION * self._settings.segment_bytes:
-                await self._move_blobs(list(sealed_files[path].values()), collected_update_number)
+                await self._move_blobs(live_blobs, collected_update_number)
 
     async def run_scrub(self) -> None:
         """A pass omits the files of the last interval, since most are deleted before it would reach them."""

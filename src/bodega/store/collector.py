@@ -89,6 +89,7 @@ class Collector:
         self._retained_keys: set[BlobKey] = set()
         self._newest_keys: frozenset[BlobKey] = frozenset()  # Of `model`, without its closed segments.
         self._listed_update_number = 0
+        self._selected_numbers = (-1, -1)  # After which `needed_updates` and `pending_updates` start.
         self._listed_session_id = 0
         # Recently aggregated updates. A retried upload or replication may still bring a copy, and a
         # refused sample has the same name with another digest.
@@ -287,7 +288,9 @@ class Collector:
         self._listed_downloads, self._download_deadlines = download_names, deadlines
 
     async def _refresh_needed_updates(self, released_number: int, last_update_number: int) -> None:
+        """Every store lists every update, so the known ones are read again only after a new version."""
         self._listed_update_number = max(self._listed_update_number, released_number)
+        aggregated_number = self.model.last_update_number if self.model else 0
         while (missing_count := last_update_number - self._listed_update_number) > 0:
             updates = await list_updates(
                 self._router,
@@ -296,8 +299,14 @@ class Collector:
                 self._settings.collection_interval_seconds,
                 self._mark,
             )
-            self.needed_updates.update((update.blob_key, update) for update in updates)
+            new_updates = {update.blob_key: update for update in updates}
+            self.needed_updates |= new_updates
+            self.pending_updates |= _select_later_updates(new_updates, aggregated_number)
             self._listed_update_number += len(updates)
+        numbers = released_number, aggregated_number
+        if numbers == self._selected_numbers:
+            return
+        self._selected_numbers = numbers
         for key, update in self.needed_updates.items():  # These need not be listed again.
             if (
                 self._reported_incarnation
@@ -306,7 +315,6 @@ class Collector:
                 self._late_names[key[0]] = None
                 self.collected_update_number += 1
         self.needed_updates = _select_later_updates(self.needed_updates, released_number)
-        aggregated_number = self.model.last_update_number if self.model else 0
         self.pending_updates = _select_later_updates(self.needed_updates, aggregated_number)
 
     def _collect_expired_sessions(self, session_ids: list[int]) -> None:

@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import contextlib
+import itertools
 import logging
 from collections.abc import Iterator
 
@@ -10,7 +11,7 @@ import msgspec
 
 from bodega.protocol.blobs import BlobLocation, parse_blob_name
 from bodega.protocol.errors import BodegaError, NotFoundError, RetryableError
-from bodega.protocol.ledger_messages import ModelVersion
+from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
 from bodega.protocol.model.blob_sizes import compute_batch_size
 from bodega.protocol.stores.store_messages import BlobChunk, BlobKey, BlobRange
@@ -65,6 +66,9 @@ class Repairer:
         )
         self._absence_times: dict[BlobKey, float] = {}  # When each needed blob was first found absent.
         self._foreign_keys: set[BlobKey] = set()  # Of needed blobs that belong on other stores.
+        self._candidate_keys: dict[BlobKey, None] = {}  # Of all other needed blobs.
+        self._assignment_updates: dict[BlobKey, AcceptedUpdate] = {}
+        self._assigned_update_count = 0  # Of `_assignment_updates`, in the previous pass.
         self._assignment_model: ModelVersion | None = None
         self._assignment_topology: Topology | None = None
         # This store's slices, by version and digest. A restored ledger uses version numbers again.
@@ -99,20 +103,14 @@ class Repairer:
         now, topology = asyncio.get_running_loop().time(), self._router.topology
         model, updates = self._collector.model, self._collector.needed_updates
         model_locations = model.locations_by_key if model else {}
-        if topology is not self._assignment_topology:
-            self._foreign_keys, self._retained_assignments = set(), {}
-        elif model is not self._assignment_model:
-            self._foreign_keys &= model_locations.keys() | updates.keys()
+        self._update_candidate_keys()
         known_times, self._absence_times = self._absence_times, {}
-        self._assignment_topology, self._assignment_model = topology, model
         delay_seconds = self._settings.third_copy_delay_seconds
         has_spare_space = (
             self._storage.free_byte_count - self._update_byte_count >= self._limits.third_copy_bytes
         )
-        blobs, foreign_keys, locations = self._storage.index.blobs, self._foreign_keys, []
-        for key in [
-            key for key in (*model_locations, *updates) if key not in foreign_keys and key not in blobs
-        ]:
+        blobs, locations = self._storage.index.blobs, []
+        for key in [key for key in self._candidate_keys if key not in blobs]:
             location = model_locations.get(key) or updates[key].location
             # After a start, the blob may have been waiting for any length of time.
             time = self._absence_times[key] = known_times.get(
@@ -123,10 +121,31 @@ class Repairer:
             if not (is_due or is_old):
                 continue
             if self._name not in topology.get_blob_stores(location.name, location.receipt_stores):
-                foreign_keys.add(key)
+                self._foreign_keys.add(key)
+                del self._candidate_keys[key]
             elif is_due:
                 locations.append(location)
         return locations
+
+    def _update_candidate_keys(self) -> None:
+        """Between two versions the collector only appends updates, so a pass skips other stores' blobs."""
+        topology, model, updates = (
+            self._router.topology,
+            self._collector.model,
+            self._collector.needed_updates,
+        )
+        if topology is not self._assignment_topology:
+            self._foreign_keys, self._retained_assignments = set(), {}
+        elif model is self._assignment_model and updates is self._assignment_updates:
+            new_keys = list(itertools.islice(reversed(updates), len(updates) - self._assigned_update_count))
+            self._candidate_keys |= dict.fromkeys(reversed(new_keys))
+            self._assigned_update_count = len(updates)
+            return
+        keys = (*(model.locations_by_key if model else ()), *updates)
+        self._foreign_keys.intersection_update(keys)
+        self._candidate_keys = {key: None for key in keys if key not in self._foreign_keys}
+        self._assignment_topology, self._assignment_model = topology, model
+        self._assignment_updates, self._assigned_update_count = updates, len(updates)
 
     async def _remove_postponed_copies(self, locations: list[BlobLocation]) -> list[BlobLocation]:
         """Omit the third copies of recent large updates that a quorum of their receipt stores confirms now.
