@@ -80,7 +80,7 @@ def _iter_ranges(version: ModelVersion, is_new_member: bool) -> Iterator[tuple[B
     for index, (part, difference) in enumerate(zip(anchor.slices, version.differences, strict=True)):
         difference_range = create_range(difference, version.version, BlobKind.DIFFERENCE)
         if is_new_member:
-            yield create_range(part, anchor.version, BlobKind.ANCHOR), True
+            yield from ((ByteRange(blob, 0, stop), True) for blob, stop in anchor.list_slice_blobs(index))
         elif anchor.steps:
             step = anchor.steps[-1]
             yield create_range(step.slices[index], step.version, BlobKind.STEP), True

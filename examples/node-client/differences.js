@@ -76,14 +76,22 @@ export class AnchorCache {
     let { digest, data } = this.#slices[index] ?? {};
     if (digest?.equals(expectedDigest)) return data;
     const firstStep = anchor.steps.findLastIndex((step) => digest?.equals(step.base_digests[index]));
-    for (const step of firstStep < 0 ? [] : anchor.steps.slice(firstStep)) {
+    if (firstStep >= 0) data = await this.#applySteps(router, data, anchor.steps.slice(firstStep), index);
+    if (firstStep < 0 || !this.#hasDigest(data, expectedDigest)) {
+      const stored = anchor.base ?? anchor; // No store has the slices of a logged anchor.
+      data = await this.#downloadSlice(router, "anchor", stored.version, stored.slices[index]);
+      const laterSteps = anchor.steps.filter((step) => step.version > stored.version);
+      data = await this.#applySteps(router, data, laterSteps, index);
+    }
+    this.#slices[index] = { digest: Buffer.from(expectedDigest), data };
+    return data;
+  }
+
+  async #applySteps(router, data, steps, index) {
+    for (const step of steps) {
       const difference = await this.#downloadSlice(router, "step", step.version, step.slices[index]);
       data = Buffer.concat([data.subarray(0, PREFIX_BYTES), ...decodeSegments(data, difference)]);
     }
-    if (firstStep < 0 || !this.#hasDigest(data, expectedDigest)) {
-      data = await this.#downloadSlice(router, "anchor", anchor.version, anchor.slices[index]);
-    }
-    this.#slices[index] = { digest: Buffer.from(expectedDigest), data };
     return data;
   }
 }

@@ -52,6 +52,7 @@ from bodega.protocol.model.aggregator_messages import (
     ListInitialSlices,
     PrepareSlices,
 )
+from bodega.protocol.model.anchors import MAX_STEP_COUNT
 from bodega.protocol.model.blob_sizes import estimate_update_bytes, estimate_version_bytes
 from bodega.protocol.model.encodings import get_upload_encoding
 from bodega.protocol.model.sampled_blocks import SAMPLE_DIVISORS
@@ -82,6 +83,9 @@ _MIN_VERSION_CAPACITY = 32
 # A replay reads one range per update and slice, however small. So a segment has at most this many updates for
 # each 8 MiB of a slice (journal/model-checkpoints.md).
 _MAX_LOGGED_UPDATE_COUNT = 1024
+# An anchor has the bytes of eight updates, and a logged one costs each joining member its steps. So only
+# a round of at most this many updates logs its anchor.
+_MAX_SHORT_ROUND_UPDATE_COUNT = 48
 _MAX_UPDATES_PER_BLOCK = 128  # In a round of sampled updates; see ledger/weights/sampling_rule.py.
 
 
@@ -358,10 +362,9 @@ class Aggregator:
                 request, self._list_peers(), lambda: self._expect_progress(slice_seconds)
             )
 
-        action = self._choose_anchor_action(base, updates)
-        slices = await fold_slices(
-            fold := FoldSlice(base, updates, 0, action, self._may_log_version(state, updates))
-        )
+        is_logged = self._may_log_version(state, updates)
+        action = self._choose_anchor_action(base, updates, is_logged)
+        slices = await fold_slices(fold := FoldSlice(base, updates, 0, action, is_logged))
         if action and not all(part.differences for part in slices):  # The base's anchor is lost.
             slices = await fold_slices(fold := FoldSlice(base, updates, 0, AnchorAction.CREATE))
         await self._publish_slices(state, fold, slices, start_time)
@@ -394,7 +397,7 @@ class Aggregator:
         """Each slice's request repeats the base, so omit the two thirds of it that no owner reads."""
         if self._context.cluster_version < CLUSTER_VERSION_6:  # Release 0.6.0 compares it with the ledger's.
             return base
-        anchor = base.anchor and msgspec.structs.replace(base.anchor, steps=())
+        anchor = base.anchor and msgspec.structs.replace(base.anchor, steps=base.anchor.logged_steps)
         log = base.log[-1:] if base.is_logged else ()
         return msgspec.structs.replace(base, anchor=anchor, differences=(), log=log)
 
@@ -431,11 +434,16 @@ class Aggregator:
             await call_ledger(self._router, GetModelVersion())
 
     def _choose_anchor_action(
-        self, base: ModelVersion | None, updates: list[AcceptedUpdate]
+        self, base: ModelVersion | None, updates: list[AcceptedUpdate], is_logged: bool = False
     ) -> AnchorAction | None:
         if base is None or base.anchor is None:
             return AnchorAction.CREATE if self._requires_feature(DIFFERENCE_DOWNLOADS) else None
-        return AnchorAction.ADVANCE if has_round_end(updates) else AnchorAction.KEEP
+        if not has_round_end(updates):
+            return AnchorAction.KEEP
+        share = sum(update.weight.nominal_share for update in updates if update.weight)
+        is_short_round = len(updates) <= _MAX_SHORT_ROUND_UPDATE_COUNT * share
+        may_log = is_logged and is_short_round and len(base.anchor.logged_steps) < MAX_STEP_COUNT
+        return AnchorAction.LOG if may_log else AnchorAction.ADVANCE
 
     def _expect_progress(self, seconds: float) -> None:
         self._progress_deadline = (

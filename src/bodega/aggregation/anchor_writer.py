@@ -10,6 +10,7 @@ from bodega.aggregation.fold_metrics import Stage, StageTimer
 from bodega.aggregation.slice_cache import AnchorSlice
 from bodega.codec import differences
 from bodega.protocol.blobs import BlobKind, UploadedBlob
+from bodega.protocol.digests import hash_blob
 from bodega.protocol.errors import CorruptionError, NotFoundError
 from bodega.protocol.ledger_messages import ModelVersion
 from bodega.protocol.model.aggregator_messages import AnchorAction, DifferenceBlobs, FoldSlice
@@ -83,11 +84,16 @@ class AnchorWriter:
         """Return None if `base` has no anchor, or no store has it."""
         if base.anchor is None:
             return None
-        location = base.anchor.slices[index].locate_blob(base.anchor.version, BlobKind.ANCHOR)
-        if cached and cached.digest == location.digest:
+        digest = base.anchor.slices[index].digest
+        if cached and cached.digest == digest:
             return cached
         try:
-            return AnchorSlice(location.digest, await self._reader.read_blob(location))
+            data, *steps = [
+                await self._reader.read_blob(part) for part, _ in base.anchor.list_slice_blobs(index)
+            ]
+            if steps:
+                data = await asyncio.to_thread(_apply_steps, data, steps, digest)
+            return AnchorSlice(digest, data)
         except (NotFoundError, CorruptionError) as error:
             logger.warning("cannot read the anchor of model version %d: %s", base.version, error)
             return None
@@ -97,3 +103,14 @@ class AnchorWriter:
         step = differences.encode_step(anchor, tensors, self._encoded_names, version)
         differences.apply_step(next_anchor := np.array(anchor).data, step)
         return step, next_anchor
+
+
+def _apply_steps(anchor: memoryview, steps: list[memoryview], digest: bytes) -> memoryview:
+    next_anchor = np.array(anchor).data
+    for step in steps:
+        differences.apply_step(next_anchor, step)
+    if hash_blob(next_anchor) != digest:
+        raise CorruptionError(
+            f"{len(steps)} steps do not lead to the anchor slice with digest {digest.hex()}"
+        )
+    return next_anchor

@@ -276,6 +276,8 @@ class SliceWorker:
 
         async def upload_slice(kind: BlobKind, data: BlobData) -> UploadedBlob:
             digest = await compute_digest(data)
+            if kind == BlobKind.ANCHOR and request.anchor_action == AnchorAction.LOG:
+                return UploadedBlob(digest, len(data), [])
             if request.is_logged and kind == BlobKind.MODEL:
                 return UploadedBlob(digest, len(data), [])
             name = format_model_blob_name(version, digest, kind)

@@ -6,6 +6,7 @@ import itertools
 import os
 from collections.abc import Callable, Iterable, Sequence
 
+import msgspec
 import numpy as np
 
 from bodega.protocol.blobs import BlobLocation, UploadedBlob
@@ -68,7 +69,7 @@ def create_publication(
         [part.state for part in parts],
         [part.rounded for part in parts],
         [part.difference for part in blobs],
-        [part.anchor for part in blobs],
+        [part.anchor for part in blobs if part.anchor and part.anchor.receipts],
         [part.step for part in blobs],
         [part.round_state for part in parts],
     )
@@ -93,7 +94,8 @@ def _describe_new_anchor(version: int, blobs: list[DifferenceBlobs], base: Ancho
     if base is None or not (step_slices := _describe_blobs(part.step for part in blobs)):
         return Anchor(version, slices)
     step = AnchorStep(version, tuple(part.digest for part in base.slices), step_slices)
-    return Anchor(version, slices, (*base.steps, step)[-MAX_STEP_COUNT:])
+    stored = msgspec.UNSET if slices[0].receipt_stores else Anchor(base.stored.version, base.stored.slices)
+    return Anchor(version, slices, (*base.steps, step)[-MAX_STEP_COUNT:], stored)
 
 
 def _describe_blobs(blobs: Iterable[UploadedBlob | None]) -> tuple[StoredSlice, ...]:

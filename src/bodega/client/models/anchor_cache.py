@@ -20,7 +20,7 @@ from bodega.client.models.anchor_slices import AnchorSlice, EncodedVersion, Vers
 from bodega.client.models.buffer_pool import BufferPool
 from bodega.client.models.disk_space import has_room_for_download
 from bodega.client.models.spool import Spool, StoredReader
-from bodega.codec.differences import Difference
+from bodega.codec.differences import Difference, apply_step
 from bodega.protocol.blobs import BlobKind
 from bodega.protocol.digests import hash_blob
 from bodega.protocol.errors import BodegaError
@@ -45,14 +45,15 @@ _POLL_GROWTH_FACTOR = 1.5
 class SlicePlan(NamedTuple):
     slice_index: int
     file_offset: int
-    whole: ByteRange  # The slice of the target anchor.
+    whole: ByteRange  # The slice of the target anchor. No store has that of a logged one.
+    sources: list[ByteRange]  # The last stored slice, and the steps from it to `whole`.
     steps: list[ByteRange] | None  # From the cached slice to it. None if no chain connects them.
     cached: AnchorSlice | None = None  # None if the cached slice is in a file that was not verified yet.
     sibling_path: Path | None = None  # Of that file. None for this client's own.
     must_check: bool = False  # Read the cached slice even if nothing is written, to find any damage.
 
     def list_ranges(self) -> list[ByteRange]:
-        return [self.whole] if self.steps is None else self.steps
+        return self.sources if self.steps is None else self.steps
 
 
 class _Spools(NamedTuple):
@@ -130,7 +131,7 @@ class AnchorCache:
 
         def is_direct(plan: SlicePlan) -> bool:
             """Such a slice has its own stream of reads, since the next one is probably on another server."""
-            return plan.whole.location.key in reader.direct_keys and plan.steps is None
+            return plan.sources[0].location.key in reader.direct_keys and plan.steps is None
 
         async def finish_slice(
             plan: SlicePlan, data: memoryview, steps: list[memoryview], difference: memoryview | None
@@ -138,6 +139,8 @@ class AnchorCache:
             def keep_slice(is_downloaded: bool) -> bool:
                 """Return False if the cached slice does not lead to the target anchor."""
                 if is_downloaded:
+                    for step in steps:
+                        apply_step(data, step)
                     self._replace_slice(plan, data, spools)
                 elif not self._advance_slice(plan, steps, data, spools):
                     return False
@@ -152,8 +155,10 @@ class AnchorCache:
                 if await run_blocking(keep_slice, plan.steps is None):
                     return
                 logger.warning("slice %d of the cached anchor does not match its digest", plan.slice_index)
-            async with contextlib.aclosing(reader.iter_stream(plan.whole)) as whole_chunks:
-                await _take_blob(whole_chunks, plan.whole, data)
+            async with contextlib.aclosing(reader.iter_stream(plan.sources[0])) as whole_chunks:
+                await _take_blob(whole_chunks, plan.sources[0], data)
+            async with contextlib.aclosing(reader.iter_chunks(plan.sources[1:])) as step_chunks:
+                steps = [await _take_blob(step_chunks, step) for step in plan.sources[1:]]
             await run_blocking(keep_slice, True)
 
         async with reader, self._lock:
@@ -165,10 +170,10 @@ class AnchorCache:
                 for plan in plans
                 if differences or plan.list_ranges() or (plan.cached and plan.cached.has_unused_position)
             ]
-            wholes = [plan.whole for plan in plans if plan.steps is None]
+            wholes = [plan.sources[0] for plan in plans if plan.steps is None]
             if sum(whole.stop for whole in wholes) >= _MIN_DIRECT_BYTES:
                 reader.direct_keys = {whole.location.key for whole in wholes}
-            direct_ranges = [plan.whole for plan in plans if is_direct(plan)]
+            direct_ranges = [source for plan in plans if is_direct(plan) for source in plan.sources]
             ranges = [
                 byte_range
                 for index, plan in enumerate(plans)
@@ -192,7 +197,8 @@ class AnchorCache:
                         if plan.steps is not None:
                             steps = await self._take_steps(chunks, plan)
                         elif not is_direct(plan):
-                            await _take_blob(chunks, plan.whole, data)
+                            await _take_blob(chunks, plan.sources[0], data)
+                            steps = [await _take_blob(chunks, step) for step in plan.sources[1:]]
                         difference = await _take_blob(chunks, differences[index]) if differences else None
                         tasks[asyncio.create_task(finish_slice(plan, data, steps, difference))] = buffer
                 await asyncio.gather(*tasks)
@@ -228,7 +234,8 @@ class AnchorCache:
                     for step in anchor.steps[first_steps[digest] :]
                 ]
             whole = _create_range(part, anchor.version, BlobKind.ANCHOR)
-            plans.append(SlicePlan(index, offsets[index], whole, steps, cached, sibling_path))
+            sources = [ByteRange(location, 0, stop) for location, stop in anchor.list_slice_blobs(index)]
+            plans.append(SlicePlan(index, offsets[index], whole, sources, steps, cached, sibling_path))
         return plans
 
     async def _take_steps(self, chunks: AsyncGenerator[BlobChunk, None], plan: SlicePlan) -> list[memoryview]:

@@ -292,7 +292,9 @@ def _assign_stores(model: ModelVersion, topology: Topology) -> ModelVersion:
             replace(step, slices=assign_slices(step.slices, step.version, BlobKind.STEP))
             for step in anchor.steps
         )
-        anchor = Anchor(anchor.version, assign_slices(anchor.slices, anchor.version, BlobKind.ANCHOR), steps)
+        version = anchor.stored.version
+        stored = Anchor(version, assign_slices(anchor.stored.slices, version, BlobKind.ANCHOR))
+        anchor = replace(anchor, steps=steps, base=stored) if anchor.base else replace(stored, steps=steps)
     differences = assign_slices(model.differences, model.version, BlobKind.DIFFERENCE)
     round_states = tuple(
         replace(state, blob=replace(state.blob, receipt_stores=choose_stores(state.location)))

@@ -14,13 +14,14 @@ class AnchorAction(enum.StrEnum):
 
     CREATE = "create"  # Start a new chain.
     ADVANCE = "advance"
+    LOG = "log"  # Advance, and store only the step. For a logged version.
     KEEP = "keep"
 
 
 class DifferenceBlobs(msgspec.Struct):
     difference: UploadedBlob
-    anchor: UploadedBlob | None  # None with AnchorAction.KEEP.
-    step: UploadedBlob | None  # Only with AnchorAction.ADVANCE.
+    anchor: UploadedBlob | None  # None with AnchorAction.KEEP, and without receipts with LOG.
+    step: UploadedBlob | None  # Only with AnchorAction.ADVANCE and LOG.
 
 
 class FoldedSlice(msgspec.Struct):

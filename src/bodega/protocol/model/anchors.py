@@ -32,11 +32,28 @@ class Anchor(msgspec.Struct, frozen=True):
     version: Count  # The model version that it was published with.
     slices: tuple[StoredSlice, ...]
     steps: tuple[AnchorStep, ...] = ()  # The last MAX_STEP_COUNT, oldest first.
+    # No store has the slices of a *logged* anchor. They follow from this earlier one and the steps since.
+    base: "Anchor | msgspec.UnsetType" = msgspec.UNSET
+
+    @property
+    def stored(self) -> "Anchor":
+        """The last anchor, up to this one, whose slices the stores have."""
+        return self.base or self
+
+    @property
+    def logged_steps(self) -> tuple[AnchorStep, ...]:
+        return tuple(step for step in self.steps if step.version > self.stored.version)
+
+    def list_slice_blobs(self, index: int) -> list[tuple[BlobLocation, int]]:
+        """Return the stored slice and the steps from it to this anchor's, each with its size."""
+        parts = [(self.stored.slices[index], self.stored.version, BlobKind.ANCHOR)]
+        parts += [(step.slices[index], step.version, BlobKind.STEP) for step in self.logged_steps]
+        return [(part.locate_blob(version, kind), part.byte_count) for part, version, kind in parts]
 
     def list_location_groups(self) -> list[list[BlobLocation]]:
-        """Return the slices of the whole anchor, then those of each step."""
+        """Return the slices of the stored anchor, then those of each step."""
         steps = (locate_slices(step.slices, step.version, BlobKind.STEP) for step in self.steps)
-        return [locate_slices(self.slices, self.version, BlobKind.ANCHOR), *steps]
+        return [locate_slices(self.stored.slices, self.stored.version, BlobKind.ANCHOR), *steps]
 
 
 def locate_slices(slices: Iterable[StoredSlice], version: int, kind: BlobKind) -> list[BlobLocation]:
