@@ -14,6 +14,7 @@ _TOTAL_SAMPLE_SIZE = 2**21
 # A magnitude is omitted if it exceeds both of these. The second keeps the gains of normalization layers.
 _MAX_MEDIAN_RATIO = 32.0
 MIN_CUTOFF = 2.0
+_MAX_MAPPED_BYTES = 64 * 2**20
 
 
 def estimate_trimmed_norm(tensors: Collection[NDArray[Any]]) -> float:
@@ -31,12 +32,20 @@ def estimate_trimmed_norm(tensors: Collection[NDArray[Any]]) -> float:
     return math.sqrt(np.square(magnitudes[is_kept]) @ counts[is_kept])
 
 
+def _read_values(tensor: NDArray[Any], sorted_indexes: NDArray[Any]) -> NDArray[Any]:
+    """Linux maps the neighbours of each page too, so a mapped file is unmapped after each part."""
+    parts = []
+    for indexes in np.array_split(sorted_indexes, tensor.nbytes // _MAX_MAPPED_BYTES + 1):
+        parts.append(tensor.flat[indexes])
+        unmap_pages([tensor])
+    return np.concatenate(parts)
+
+
 def _sample_histogram(tensor: NDArray[Any], sample_size: int) -> tuple[NDArray[Any], ...]:
     """Return each distinct value's magnitude, its count in the norm, and its weight in the median."""
     sample = tensor
     if tensor.size > sample_size:
-        sample = tensor.flat[np.random.default_rng(0).integers(tensor.size, size=sample_size)]
-        unmap_pages([tensor])  # The kernel maps the neighbours of each page too, so nearly all are resident.
+        sample = _read_values(tensor, np.sort(np.random.default_rng(0).integers(tensor.size, size=sample_size)))
     values, sample_counts = np.unique(sample.astype(np.float64), return_counts=True)
     is_constant = (sample_counts > 1) & ~np.isin(-values, values)
     counts = sample_counts * (tensor.size / sample.size)

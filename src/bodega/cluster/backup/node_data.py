@@ -54,6 +54,9 @@ from bodega.store.direct_io import DirectWriter
 from bodega.store.partial_upload import PARTIAL_SUFFIX, PartialUpload
 
 _MAX_CONCURRENT_SHARD_COUNT = 4
+_MAX_CONCURRENT_BLOB_COUNT = 4
+_BLOB_WRITE_BYTES = 4 * MAX_BLOB_CHUNK_BYTES
+_MAX_COPIED_MODEL_BYTES = 2**30
 _RUN_ROW_COUNT = 2**22  # Sorting a run takes about 100 bytes of memory per row.
 _CHUNK_ROW_COUNT = 2**16
 
@@ -77,10 +80,11 @@ class NodeDataWriter:
         self._config = read_config_file(layout.get_config_path(ledger_node), NodeConfig)
         self._state = repository.read_value(point.ledger_state, LiveState)
         self._model = _assign_stores(point.model, topology)
+        self._model_byte_count = sum(item.byte_count for item in point.model_blobs)
         self._disk = Disk()
 
     async def write_history(self) -> None:
-        self._write_blobs()
+        await self._write_blobs()
         await self._write_ledger()
         tag_count = sum(await self._map_shards(self._write_shard))
         if tag_count != (expected_count := self._point.history.done_tag_count):
@@ -124,13 +128,28 @@ class NodeDataWriter:
 
         return await gather_results(map(write_in_slot, range(self._config.manifest.shard_count)))
 
-    def _write_blobs(self) -> None:
+    async def _write_blobs(self) -> None:
         directories = {store: self._create_blob_directory(store) for store in self._topology.active_stores}
-        index = BlobIndex()
-        for location, item in zip(self._model.blob_locations, self._point.model_blobs, strict=True):
-            file_name = index.allocate_file_name(PARTIAL_SUFFIX)
-            for store in self._topology.get_blob_stores(location.name):
-                self._write_blob(directories[store] / file_name, location, item)
+        index, slots = BlobIndex(), asyncio.Semaphore(_MAX_CONCURRENT_BLOB_COUNT)
+
+        async def write_copies(location: BlobLocation, item: BackupObject, file_name: str) -> None:
+            info = BlobInfo(*location.key, item.byte_count, None, member_number=0, collected_update_number=0)
+            stores = self._topology.get_blob_stores(location.name)
+            async with slots:
+                uploads = [
+                    PartialUpload(info, directories[store] / file_name, DirectWriter(self._disk))
+                    for store in stores
+                ]
+                link_count = len(stores) - 1 if self._may_link_copies(stores) else 0
+                await run_blocking(self._write_blob, item, uploads[link_count:], uploads[:link_count])
+
+        pairs = zip(self._model.blob_locations, self._point.model_blobs, strict=True)
+        await gather_results(write_copies(*pair, index.allocate_file_name(PARTIAL_SUFFIX)) for pair in pairs)
+
+    def _may_link_copies(self, stores: list[str]) -> bool:
+        """The copies of a large model may be one file here if they move to different machines."""
+        hosts = {self._topology.processes[store].machine_host for store in stores}
+        return len(hosts) == len(stores) and self._model_byte_count > _MAX_COPIED_MODEL_BYTES
 
     def _create_blob_directory(self, store: str) -> Path:
         data_directory = layout.get_data_directory(self._get_node_directory(store), store)
@@ -138,13 +157,15 @@ class NodeDataWriter:
         write_store_run_id(self._disk, data_directory, self._config.manifest.run_id)
         return directory
 
-    def _write_blob(self, path: Path, location: BlobLocation, item: BackupObject) -> None:
-        info = BlobInfo(*location.key, item.byte_count, None, member_number=0, collected_update_number=0)
-        upload = PartialUpload(info, path, DirectWriter(self._disk))
-        for chunk in self._repository.iter_chunks(item, MAX_BLOB_CHUNK_BYTES):
-            upload.add_chunks(chunk)
-            upload.write_chunks()
-        upload.finish_file()
+    def _write_blob(self, item: BackupObject, copies: list[PartialUpload], links: list[PartialUpload]) -> None:
+        for chunk in self._repository.iter_chunks(item, _BLOB_WRITE_BYTES):
+            for copy in copies:
+                copy.add_chunks(chunk)
+                copy.write_chunks()
+        path, *_ = [copy.finish_file().path for copy in copies]
+        for link in links:
+            link.path.with_name(path.name).hardlink_to(path)
+            self._disk.sync_directory(link.path.parent)
 
     async def _write_ledger(self) -> None:
         """Positions continue from the cut, so that no new session has the id of one in the history."""
