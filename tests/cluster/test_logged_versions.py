@@ -6,9 +6,11 @@ import json
 import numpy as np
 from safetensors.numpy import load_file, save_file
 
+from bodega.cluster.backup import node_data
 from bodega.cluster.launcher import stop_cluster
 from bodega.protocol.ledger_messages import GetModelVersion
 from bodega.protocol.model.slices import MIN_SLICE_BYTES
+from bodega.protocol.topology import ProcessInfo
 from tests.cluster.backups import back_up_cluster, create_texts, export_keys
 from tests.cluster.commands import create_client, run_command
 from tests.cluster.test_backup_restore import restore_backup  # noqa: F401
@@ -20,6 +22,7 @@ def test_logged_versions_are_listed_exported_audited_and_backed_up(
     start_new_cluster,
     restore_backup,  # noqa: F811
     tmp_path,
+    monkeypatch,
 ):
     generator = np.random.default_rng(0)
     model = {"weight": generator.standard_normal(WEIGHT_COUNT, np.float32), "steps": np.zeros(1, np.int64)}
@@ -68,3 +71,13 @@ def test_logged_versions_are_listed_exported_audited_and_backed_up(
     restored = restore_backup("restored", *keys, "--trust-backup-members")
     run_command("up", restored.path, "--detach")
     np.testing.assert_equal(export_model(restored), replayed)
+    assert json.loads(run_command("audit", restored.path, "--json").stdout)["findings"] == []
+
+    # Nodes on different hosts share one file per blob until they move there.
+    monkeypatch.setattr(node_data, "_MAX_COPIED_MODEL_BYTES", 0)
+    monkeypatch.setattr(ProcessInfo, "machine_host", property(lambda process: process.node))
+    linked = restore_backup("linked", *keys, "--trust-backup-members", "--trial", "--nodes", 3)
+    assert {path.stat().st_nlink for path in linked.path.glob("nodes/*/data/*/blobs/*")} == {3}
+    run_command("up", linked.path, "--detach")
+    np.testing.assert_equal(export_model(linked), replayed)
+    assert json.loads(run_command("audit", linked.path, "--json").stdout)["findings"] == []

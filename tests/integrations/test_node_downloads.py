@@ -72,6 +72,8 @@ def test_node_client_follows_the_anchors_of_every_dtype(tmp_path, start_new_clus
                 print("difference", file=process.stdin, flush=True)
                 assert process.stdout.readline().split() == [initial_digest, "difference", "model"]
             if task.model_version == 2:  # It is logged, so the substitute is a checkpoint.
+                newcomer = subprocess.run(command, input="\n", stdout=subprocess.PIPE, check=True, **options)
+                assert newcomer.stdout.split() == [expected_digest, "difference", "anchor", "step"]
                 print("difference", file=process.stdin, flush=True)
                 digest, *kinds = process.stdout.readline().split()
                 exact_digest = hashlib.sha256(asyncio.run(fetch_model_file(cluster))[1]).hexdigest()

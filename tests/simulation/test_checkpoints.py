@@ -30,6 +30,7 @@ from bodega.protocol.run.manifest import Aggregation
 from bodega.protocol.tensors import describe_tensors, view_tensors
 from bodega.store.space_limits import SpaceLimits
 from bodega.transport.accepted_updates import list_updates
+from bodega.transport.tensors import download_model
 from tests.client.simulated import create_texts, simulate
 from tests.client.test_difference_downloads import (
     INITIAL,
@@ -376,3 +377,13 @@ def _create_unbounded_log(create_next_log):
     return lambda model, last_update_number, is_logged, _: create_next_log(
         model, last_update_number, is_logged
     )
+
+
+@simulate_two_aggregators
+async def test_a_client_that_reads_the_weights_of_a_logged_version_is_told_to_upgrade(harness):
+    """`model download` of release 0.6.0 does that."""
+    async with harness.create_client(create_texts(20)) as client:
+        logged = await train_tasks(harness, client.iter_tasks(1), 1)
+        await asyncio.sleep(2)
+        with pytest.raises(InputError, match=r"model version 1 is logged.*upgrade the client"):
+            await download_model(client._engine._router, logged)

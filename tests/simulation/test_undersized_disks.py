@@ -17,11 +17,11 @@ from bodega.store.blob_storage import BlobStorage
 from tests.client.simulated import create_texts, simulate
 from tests.client.test_difference_downloads import list_services
 
-NODE_COUNT, SLICE_COUNT, SLICE_BYTES = 9, 9, 2**16
+SERVER_COUNT, SLICE_COUNT, SLICE_BYTES = 9, 9, 2**16
 PARAMETER_COUNT = SLICE_COUNT * SLICE_BYTES // 4
 INITIAL = {"weight": np.random.default_rng(0).normal(0, 1, PARAMETER_COUNT).astype(np.float32)}
 # 51 disks of 22.8 GB have 145 bytes for each of 8 billion parameters. Here they have less.
-DISK_BYTES = 125 * PARAMETER_COUNT // NODE_COUNT
+DISK_BYTES = 125 * PARAMETER_COUNT // SERVER_COUNT
 TASK_COUNT = 10  # Of each of two members.
 
 
@@ -52,7 +52,7 @@ async def train_member(harness, name):
 
 @simulate(
     aggregation=Aggregation.MEAN,
-    node_count=NODE_COUNT,
+    node_count=SERVER_COUNT,
     zone_count=3,
     shard_count=1,
     settings={"store": {"min_free_bytes": 0}},

@@ -45,7 +45,9 @@ def _sample_histogram(tensor: NDArray[Any], sample_size: int) -> tuple[NDArray[A
     """Return each distinct value's magnitude, its count in the norm, and its weight in the median."""
     sample = tensor
     if tensor.size > sample_size:
-        sample = _read_values(tensor, np.sort(np.random.default_rng(0).integers(tensor.size, size=sample_size)))
+        sample = _read_values(
+            tensor, np.sort(np.random.default_rng(0).integers(tensor.size, size=sample_size))
+        )
     values, sample_counts = np.unique(sample.astype(np.float64), return_counts=True)
     is_constant = (sample_counts > 1) & ~np.isin(-values, values)
     counts = sample_counts * (tensor.size / sample.size)

@@ -23,6 +23,7 @@ from bodega.protocol.errors import (
 from bodega.protocol.identity import Peer, Role
 from bodega.protocol.ledger_messages import ModelVersion
 from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES, MAX_BLOB_RANGE_BYTES
+from bodega.protocol.run.features import LOGGED_VERSIONS
 from bodega.protocol.stores.buffers import BufferList
 from bodega.protocol.stores.cache_messages import CacheKeys, GetCacheKeys, ReadCacheObject
 from bodega.protocol.stores.store_messages import (
@@ -105,12 +106,21 @@ class ReadServer:
         name = parse_blob_name(request.blob_name, request.digest)
         if name.kind in (BlobKind.UPDATE, BlobKind.STATE) and peer.role in _MODEL_READER_ROLES:
             raise AccessDeniedError(f"a {peer.role} may download only models, not {request.blob_name}")
+        if name.kind == BlobKind.MODEL and peer.member_number and self._is_logged(name.model_version):
+            raise InputError(
+                f"model version {name.model_version} is logged, so no store has its weights. A client with "
+                f"the feature {LOGGED_VERSIONS} asks for a checkpoint instead; upgrade the client"
+            )
         if peer.member_number and self._member_read_counts[peer.member_number] >= _MAX_READS_PER_MEMBER:
             raise RequestRefusedError(
                 f"member {peer.name!r} has {_MAX_READS_PER_MEMBER} reads in progress",
                 retry_after_seconds=_BUSY_RETRY_SECONDS,
             )
         return name
+
+    def _is_logged(self, version: int) -> bool:
+        model = self._collector.model
+        return model is not None and model.checkpoint.version < version <= model.version
 
     def _get_blob(self, request: ReadChunk | ReadRange | GetCacheKeys, offset: int) -> StoredBlob:
         if (blob := self._storage.index.blobs.get((request.blob_name, request.digest))) is None:

@@ -157,7 +157,9 @@ class NodeDataWriter:
         write_store_run_id(self._disk, data_directory, self._config.manifest.run_id)
         return directory
 
-    def _write_blob(self, item: BackupObject, copies: list[PartialUpload], links: list[PartialUpload]) -> None:
+    def _write_blob(
+        self, item: BackupObject, copies: list[PartialUpload], links: list[PartialUpload]
+    ) -> None:
         for chunk in self._repository.iter_chunks(item, _BLOB_WRITE_BYTES):
             for copy in copies:
                 copy.add_chunks(chunk)

@@ -21,7 +21,7 @@ from bodega.runtime.temporary_files import open_output_file
 
 _VARIABLE_PREFIXES = {"s3://": "AWS", "gs://": "GOOGLE", "az://": "AZURE"}
 _URL_PREFIXES = tuple(_VARIABLE_PREFIXES)
-_PART_BYTES = 16 * 2**20  # A smaller file is read or written in one piece.
+_PART_BYTES = 16 * 2**20  # A smaller object is written in one piece.
 _RETRY_TIMEOUT = datetime.timedelta(seconds=45)  # A silent bucket gets two of obstore's timeouts of 30 s.
 _CLIENT_OPTION_NAMES = (
     *("allow_http", "allow_invalid_certificates", "connect_timeout", "http1_only", "http2_only", "timeout"),
@@ -170,9 +170,12 @@ class BackupStorage:
 
     def _iter_chunks(self, name: str, min_chunk_bytes: int) -> Iterator[bytes]:
         with self._open_store(is_download=True) as store:
-            result = store.get(name)
-            is_small = result.meta["size"] <= _PART_BYTES  # Streaming a local file is several times slower.
-            yield from map(bytes, [result.bytes()] if is_small else result.stream(min_chunk_bytes))
+            if self._directory is None:
+                yield from map(bytes, store.get(name).stream(min_chunk_bytes))
+                return
+            # obstore streams a local file several times slower, and its threads keep 0.5 GiB afterwards.
+            with (self._directory / name).open("rb") as file:
+                yield from iter(functools.partial(file.read, min_chunk_bytes), b"")
 
     def read_file(self, name: str) -> bytes:
         return b"".join(self.iter_chunks(name))
