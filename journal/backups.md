@@ -123,3 +123,25 @@ And `backup` needs cluster version 5, so a copy of the disks is the only backup 
 
 A seed with `--restore` is two runs. The checker takes the cut's updates from the first run's ledger and their tags from what its clients trained, never from the backup. In the second history those tags must be
 done in every answer, and any other done tag needs an update of that history. A test flips one bit of each restored tag and changes each restored update, and the checker reports both.
+
+## A billion parameters
+
+One BF16 tensor of 1.12 billion parameters, whose version 0 has 4.5 GB of blobs. These are single runs on three cores of a busy machine, so only memory, bytes and roughly the CPU time are comparable. Writing and syncing a plain file there cost 1.5 CPU-s per GB.
+
+| Command | Before: peak MiB; CPU-s; GB written | After |
+|---|---|---|
+| `init` | 2,259; 8.5; 4.7 | 235; 8.7; 4.7 |
+| `backup` | 373; 18; 4.9 | 342; 23; 4.9 |
+| `restore` to three hosts | 719; 89; 14.8 | 308; 13; 4.9 |
+| `audit` of the running cluster | | 128; 1.5; 0 |
+| `model export` | 145; 6.0; 2.2 | |
+
+- `init` sampled a tensor at random offsets, and Linux maps each page's neighbours too. It now reads the sorted offsets in parts, and unmaps after each.
+- `restore` read, hashed and wrote each blob once per copy, one at a time. It now reads four at once, and the copies for different hosts are hard links until they move. At 8 billion parameters that is 124 GB on the operator's disk instead of 371.
+  With that change alone the peak rose to 1,085 MiB. We suspected the larger writes, but 574 were resident before the first: obstore streams a local file through its own threads. A directory is now read with plain reads.
+- `backup` is unchanged, and costs about three times a plain write: it receives over TLS, hashes, and copies each blob through a buffer.
+
+| Option for the restore | Verdict |
+|---|---|
+| Write one copy, and let the stores repair the others | Rejected. The run would accept updates while one disk's loss could take the model. |
+| Each node reads its own blobs from the backup | Not built. It would need the backup's credentials on every server. |

@@ -105,7 +105,7 @@ The change alone (9b9923e6 against its parent), in three alternating runs on an 
 None of the lone member's six tasks met a checkpoint; every sixteenth does, and takes as long as before.
 We expected 8 CPU-ms with 16 members, and gained nothing measurable, as with the prototype (12.1 before and after, on three busy cores). Updates now live long enough to get their third copy, which takes back a third of the saved bytes.
 Versions come more often, and every round still stores an anchor of 2 bytes per parameter. A member alone ends a round with each update, so anchors are three quarters of what it still writes.
-An anchor follows from an earlier one and its steps, so three of four could be logged too, if members that join applied steps to an older anchor. That is not built.
+[Most anchors are now logged too](#logged-anchors).
 
 **Bits.** Six members trained a model of F32, BF16, F16 and integer tensors on real processes, while four aggregators were killed and four stores were wiped, one at a time. Of 257 versions, 237 were logged.
 All 44 retained ones were exported with their published digests. A replay of 15 versions gave the same bits with the kernels compiled for AVX-512, AVX2 and generic x86; ARM was not tried. `tests/aggregation/test_frozen_arithmetic.py` pins them.
@@ -122,3 +122,29 @@ With all three, and other changes, a later run took 38.1 CPU-s, and a median fol
 **A wrong guess.** At first any refused upload dropped the log, since a refusal had always meant that a version would free something. But logged updates count against no quota, and one member could so have deleted the versions before its own bad update. Now only a lack of disk space does.
 
 **The stores' own work grows with the log,** from about 250 updates to several thousand at 4,000 members. Repair had built the location of every needed update in every pass, which took 3% of a store's time before the log. It now remembers those that belong elsewhere.
+
+## Logged anchors
+
+**Problem.** An anchor has 2 bytes per parameter, and was stored at each round's end. That is nothing beside the 40 bytes of 4,000 sampled updates, but it was three quarters of what the versions of a member alone wrote.
+
+An anchor follows from an earlier one and the steps, of which four are kept anyway. So a logged version publishes only its anchor's digests, and names the last stored anchor as its `base`, until four steps have followed that.
+Members that hold an anchor notice nothing. One that joins downloads 0.27 bytes per parameter more for each step, so only rounds of at most 48 updates do this. An aggregator that loads a slice verifies the result against the digest.
+A member does not: all inputs are verified, and a CPU that rounded differently would otherwise have no way to get an anchor.
+
+A member alone with 168 million parameters, in three alternating runs of six tasks on an otherwise idle 32-core machine. The first pair of runs had a disturbed host.
+
+| | Before | Logged anchors, and eight slices in progress instead of four |
+|---|---|---|
+| Median wait between tasks, by run | 2.4, 1.9, 1.8 s | 1.9, 1.8, 1.7 s |
+| Wait for a version that stores its anchor; that logs it, in the last two runs | 1.5-1.6 s | 1.6 s; 1.2-1.4 s |
+| The stores' CPU time, with the start and an export | 72, 61, 58 s | 56, 52, 49 s |
+| The aggregators' | 85, 62, 58 s | 70, 65, 63 s |
+
+The second row separates the two changes. We expected eight slices to halve a version's time, but each stage took twice as long instead, so that change is only `experiments/more_slice_slots.patch`. The anchors alone were not timed again.
+**The goal of 1.5 s is missed.** Of 1.7 s, the submission takes 0.4, the version about 0.9, and the download 0.4. The version's three codec passes (step, its application, difference) already keep the cores busy. Only a rule that omits the step of a short round would remove two of them.
+
+**Left as it is.**
+
+- LoRA and `rotated2` runs store every version unless the operator enables `logged-versions`, because members of 0.6.0 may join them. With 4,000 members, their unsampled updates have 15 times the bytes of a version within a round, so a segment would end at once.
+- A finished run keeps at most three segments' updates, or 44 bytes per F32 parameter, until `model forget --include-log`. They are what reproduces the version before a bad update.
+- A fold reads one range per update and slice. It has 140 KB at 8 billion parameters (calculated), and 13 KB at 168 million.

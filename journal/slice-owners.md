@@ -76,7 +76,7 @@ Each slice's request repeats the base version, whose list of blobs has about 0.4
 | [The disks](../docs/capacity.md#disk): 51 servers need 37 GB each. | None. The old and the new version must coexist, in three copies, and that alone is 14 GB each. With 24 GB free it takes 96 servers, or 63 with three ledger voters. |
 
 A single tensor of 2.24 GB was trained and exported on one machine. An aggregator peaked at 953 MiB, a store at 510 and the export at 148, but `init` at 2,236: it has one whole tensor of its mapped file resident.
-The table's figures are calculated. No run of that size has been made, and a restore still writes every node's blobs on the operator's machine.
+The table's figures are calculated. [The disks](disk-reserve.md#undersized-disks), `init` and [the restore](backups.md#a-billion-parameters) have improved since.
 
 ## Moving a slow owner's slices
 
