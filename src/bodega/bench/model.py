@@ -57,7 +57,7 @@ async def run_model(options: BenchOptions) -> dict[str, object]:
         save_file(model.create_initial_weights(), model_path := Path(directory, "model.safetensors"))
         async with start_testbed(options, flush_when_idle=False, model_path=model_path) as testbed:
             model_path.unlink()
-            figures, logs = await _measure_members(testbed, options, directory)
+            figures, logs = await measure_members(testbed, options, directory)
             logger.info("checking the records and the model")
             violations = await find_violations(testbed, [log.records for log in logs])
             violations |= await check_model(testbed, model, logs)
@@ -111,7 +111,7 @@ def plan_workers(
     ]
 
 
-async def _measure_members(
+async def measure_members(
     testbed: Testbed, options: BenchOptions, directory: str
 ) -> tuple[dict[str, object], list[ModelLog]]:
     configs = plan_workers(testbed, options, directory)

@@ -3,7 +3,6 @@
 import collections
 import contextlib
 import itertools
-import os
 from collections.abc import Callable, Iterable, Sequence
 
 import msgspec
@@ -124,26 +123,19 @@ async def download_model(router: Router, version: ModelVersion, is_exact: bool =
 
 
 async def download_model_file(
-    router: Router,
-    version: ModelVersion,
-    descriptor: int,
-    is_exact: bool = True,
-    *,
-    can_restart: bool = True,
-    starts_writeback: bool = False,
+    router: Router, version: ModelVersion, descriptor: int, is_exact: bool = True, *, can_restart: bool = True
 ) -> None:
     """Like `download_model`, into a file that is not longer than the model. It is not synced.
 
-    With `starts_writeback`, the disk writes during the download, so a later sync is short. See VersionReader
-    for `can_restart`.
+    See VersionReader for `can_restart`.
     """
-
-    def write_bytes(offset: int, data: bytes | memoryview, _: int) -> None:
-        Disk().write_at(descriptor, data, offset)
-        if starts_writeback:
-            os.posix_fadvise(descriptor, offset, len(data), os.POSIX_FADV_DONTNEED)
-
-    await _copy_model(router, version, is_exact, write_bytes, can_restart)
+    await _copy_model(
+        router,
+        version,
+        is_exact,
+        lambda offset, data, _: Disk().write_at(descriptor, data, offset),
+        can_restart,
+    )
 
 
 async def _copy_model(

@@ -66,9 +66,7 @@ async def export_model(
         if model.is_logged and replay:
             await replay(router, model, functools.partial(Disk().write_at, descriptor))
         else:
-            await download_model_file(
-                router, model, descriptor, can_restart=version is None, starts_writeback=not metadata
-            )
+            await download_model_file(router, model, descriptor, can_restart=version is None)
 
     async def download_file(router: Router, model: ModelVersion) -> None:
         nonlocal skipped_count
