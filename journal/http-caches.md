@@ -27,6 +27,18 @@ With two objects swapped, and with the cache stopped, the download was still cor
 The stores' CPU-ms per million parameters fell only from 1.83 to 1.57, the gateways stayed at 0.69, and the members had 10.3 and 9.8. So a cache saves the servers' links, and little of their CPU time.
 A member still asks a store for each blob's key.
 
+`benchmarks/cached_downloads.py --sessions 600 --active-members 12 --duration 8` repeats that with sampled uploads and 12 million parameters. Two alternating runs each on four busy cores, without a violation:
+
+| | Without a cache | Through nginx |
+|---|---|---|
+| Bytes per parameter that members get from the cluster | 0.41 | 0.001 |
+| The cache's MB: misses; hits | | 42; 2,093-2,106 |
+| CPU-ms per million parameters: stores; gateways | 1.82-1.92; 0.49 | 1.67-1.68; 0.46-0.50 |
+| The same for members | 6.7-8.0 | 8.5-8.6 |
+| nginx's CPU-ms per MB | | 0.40-0.43 |
+
+So 98% of the bytes were hits. That is an upper bound for 30 downloads per version, because the benchmark's substitute for a step reads the difference again. A member pays for the cache with CPU time, which was not profiled.
+
 **Forged objects.** A blob's key is the same for all members, so a member who controls a cache can forge objects. The digest check then fails, and the member repeats the download without the cache.
 The whole download is repeated, because one pipeline of reads spans its blobs. A signature per chunk would avoid that, but costs every honest download a second hash.
 An object's size field can be forged too. It used to trigger the decoding of a rounded slice, so correct bytes with a wrong size passed the digest check and left the last slice undecoded.

@@ -15,7 +15,7 @@ Each read checks XXH3 checksums of 32 KiB, taken when the slice matched its dige
 That last case is a loss against the old design, whose copy had no name that anyone could overwrite. Deleting the directory is harmless, as before.
 
 A blocking `submit` asks the ledger for its sample first. It then sums the squares of all weights, which proves them finite, and decodes and encodes only the sampled blocks. After a refusal it encodes everything from the same arrays.
-A few probed values show whether a trainer has broken the rule that they stay unchanged. A background submission must release the arrays, and the PyTorch connector encodes on the trainer's thread, so both still encode every block, above 256 MiB into a file.
+A few probed values show whether a trainer has broken the rule that they stay unchanged. A background submission must release the arrays, so it still encodes every block, above 256 MiB into a file.
 
 | Option | Why not |
 |---|---|
@@ -25,7 +25,7 @@ A few probed values show whether a trainer has broken the rule that they stay un
 | Rewrite the file every second round | It halves the writes, but exceeds 3 bytes, and a restarted member downloads a step twice. |
 | Undo a step to get the old base | Each step is rounded to 16 bits, so it has no inverse. |
 
-None of these was built.
+The third was [built later](#two-applications-of-a-step), and the others were not.
 
 ## Results
 
@@ -90,11 +90,87 @@ A task's passes add up to 1.4 with one application of the step, and 2.3 with thr
 **The benchmark is still worse than before the encoded model:** by 15% in members' CPU time, where it was about 50% with the other options above. No run had a violation.
 The two commits differ in many other changes too, so the servers' increase has no established cause. A member costs more than twice as much on 32 loaded cores as on four; shared caches and memory bandwidth are the likely reason, but that run was not profiled.
 
-**A step is still applied three times,** which is 0.8 CPU-ms by the kernel's rate. An anchor under 32 MiB could move to memory instead of keeping a pending step.
+**A step was still applied three times,** which is 0.8 CPU-ms by the kernel's rate. An anchor under 32 MiB could move to memory instead of keeping a pending step.
 That would save an estimated 0.4 after its copies, only for small models, and the benchmark would no longer run the code that large ones use. It was not built.
 
 **The stores** had no dominant function in a profile on four cores. Sending bulk data had 19% of the samples, receiving it 5%, the uploads' handlers about 6%, and reading ranges from files 2%.
 35% had no Python frame below the event loop, and 23% were threads that waited for work or for `fsync`. So cheaper uploads and reads for folds alone cannot reach the goal of 1.5.
+
+## Two applications of a step
+
+A step was applied when it arrived, to verify its result; at the load; and a round later, for the file. The profile gave steps 30% of the worker threads' samples.
+
+The first application is gone. A step and its base are verified by their digests, and the arithmetic is the same that decodes a difference, whose result has no digest at all.
+So the result's digest only keeps an error from accumulating, and it is now checked when the slice is written. After a mismatch the running task keeps its base, and the slice is downloaded whole.
+That write now happens at the first poll during training, in pieces that stay in the L2 cache. The next download then neither reads nor writes the anchor, and a load finds any damage.
+
+One application would need the write during the load, which is 16 GB while the trainer waits. An undo log for the running task would need an inverse step to find its exceptions, and so two again. Neither was built.
+
+| CPU-ms per million, three alternating runs on four busy cores | Before | After |
+|---|---|---|
+| `member_model.py --parameters 134217728 --tasks 7`: a download | 2.28-2.71 | 2.06-2.24 |
+| Members in `bodega bench --scenario model --sessions 300 --active-members 8 --rounds 0 --duration 6` | 7.5-8.2 | 7.1-7.8 |
+
+**That is about 5%, with overlapping ranges, against a regression of 15%.** The run on 32 idle cores was not repeated; before the change it gave 17.2-17.8 with `--sessions 1100`.
+I had expected smaller pieces to speed up the load. From 2¹⁶ to 2²⁰ values it took 1.08 to 1.24, without a trend: 0.34 for the step, 0.48 to decode and 0.22 for the squares.
+So the load is within a fifth of its three kernels, which take 0.8 on cached data. What remains of the regression is the load itself, which a private mapping made free for members that never touch their weights.
+
+**`submit_weights` encodes only the sample.** Its tensors can be read only on the trainer's thread, which has the CUDA stream and the ranks. That thread now serves the submission's calls while it waits for the verdict, also after a refused sample.
+The same encoder takes 1.5 CPU-ms per million with a divisor of 32 and 2.6 without, in the second table below; the connector itself was not timed. It still copies every weight to the host, to prove it finite.
+
+## Memory and disk at billions of parameters
+
+The check before the first download counted two versions and two steps. With version 0's 3 bits that was 26.4 GB for 8 billion parameters, although one version suffices for a member that downloads between its tasks.
+It now asks for the anchor, one difference, and one step or update: 2.66 bytes per parameter, or 21.3 GB. Where a second version does not fit, nothing is prefetched, the download waits for the last verdict, and the old version is deleted first.
+With 100 million parameters and nothing spooled in memory, a file system of 260 MB was refused with both figures, and on one of 270 MB four updates were accepted.
+
+`member_model.py` always downloads during a task. One run each, on four busy cores:
+
+| | 1.07 billion, in one tensor of 4 GiB | The same with 3 bits, unsampled | 4.3 billion, in two tensors of 8 GiB |
+|---|---|---|---|
+| MiB beside the weights | 360 | 366 | 382 |
+| Bytes of disk per parameter | 2.68 | 3.22 | 2.78 |
+| CPU-ms per million: download; encoding weights | 2.6; 1.5 | 3.1; 2.6 | 1.6; 1.7 |
+| The same for the load | 2.6 | 2.7 | 5.3 |
+
+Only the load grows faster than the model. It fills 16 GiB of new pages, which are slow on this virtual machine, but it was not profiled. 8 billion parameters were not run.
+An export of a model with metadata still writes a temporary copy first, so it needs twice the model's size on its disk.
+
+## A member alone, and the export
+
+`lone_member.py` on an otherwise idle 32-core machine with one disk. The first two columns have three alternating runs of four tasks, and the last is one run of three.
+
+| | 168 million, before | After the changes above | 1 billion |
+|---|---|---|---|
+| Wait between tasks, median and range; goal | 1.8 s (1.6-2.7); 1.5 | 1.8 s (1.6-2.6) | 15.8 s (14.6-17.8); 8 |
+| Of that, the submission | 0.3-1.1 s | 0.3-1.1 s | 1.9-7.2 s |
+| Export | 3.9-4.2 s | 3.8-4.3 s | 25 s, in 151 MiB |
+
+**Both goals are missed, and the cause is the publication.** On four busy cores, the wait for the version was 3.1 to 5.2 s of a wait of 6 to 8, and the download 0.3 to 1.2.
+At 1 billion, the versions took 36 s in all, and their slices spent 64% of their time storing and 18% encoding. Each update of a member alone ends a round, so each version stores an anchor of 2 bytes per parameter on three stores, here of one disk.
+The slowest submission is always the second. The benchmark's delta then equals the model, so the client reads both to tell a delta from weights.
+
+Overlapping the member's own stages could save at most its encoding, 0.45 s per billion, and the shorter of its download and load, 1.3 s. That would leave 14 s of 15.8, so it was not built.
+
+**The export is as slow as before.** Starting the disk's writeback during the download gained nothing: it is in the second column, and was removed.
+The export [waits for a checkpoint](model-checkpoints.md#results), which stores the state too, before it reads the weights. Only reading them from the owners' memory would avoid that, and it is not built.
+
+## Idle time on a capped link
+
+`benchmarks/capped_members.py` is a scale model of the third target: 2.2 million parameters, tasks of 40 s, and a fortieth of 20/100 Mbit/s. Fast clients submit for 1,100 sessions, so a round lasts about one task, and has its versions and its step.
+The transfers take the same part of a task as at full size: 2.4% for a difference, 4.5% for a step, and 1.5% for the upload with the renewals and claims, which are not scaled down. The upload is the limit of a blocking submission.
+
+| One run each, of 31 to 35 tasks per row | Idle, before | After | Bytes per parameter received while idle, before | After |
+|---|---|---|---|---|
+| `iter_batches` marks the records | 1.8% | 1.6% | 0.005 | 0.006 |
+| The trainer marks them, as the PyTorch connector does | 4.9% | **1.6%** | 0.217 | 0.000 |
+| The same, with the upload during the next task | 5.5% | **0.02%** | 0.255 | 0.000 |
+
+A member received 0.37 to 0.47 bytes per parameter and task. No check failed. Differences of 3 bits were not measured.
+
+- **A trainer that marks its own records never prefetched.** That was chosen when the upload was as long as the download, and hid it. Sampling made it shorter. Such a trainer now prefetches if the download outlasts the submission by over 0.5% of a task.
+  It also waited for the step in about a third of its tasks, since the polls for a step are up to half of a round apart.
+- **The scale model hid a fault of the full size.** A prefetch expired if its task ended 3 s later than predicted. That is 7% of 40 s, but 0.08% of an hour. The tolerance is now at least 3% of a task.
 
 ## A new member
 
@@ -122,5 +198,5 @@ An HTTP cache removes every downloaded byte, and [saved a seventh](http-caches.m
 
 **A larger window.** On nine machines 30 ms apart, a download reached about 60 MB/s. Linux's default send buffer of 4 MiB limits a connection to about twice that, so more reads in flight should gain little. That is an inference; this host cannot delay packets at such rates.
 
-**Idle time on 20/100 Mbit/s.** `bodega bench --scenario model --link 20 100 --parameters 48000000 --task-seconds 21.6 --sessions 2100 --active-members 6` has the third target's ratio of bytes to time. In one run of 29 updates, trainers idled 12%, against a goal of 5.
-That is about the time of the transfers without any overlap: only two versions appeared, so a prefetch mostly found none, and the benchmark then forced a download, of 0.6 bytes per parameter. The idle time with prefetches is still not measured.
+**Idle time with `bodega bench --scenario model --link 20 100`.** With 48 million parameters and six active members, trainers idled 12%. Only two versions appeared, so a prefetch mostly found none, and the benchmark then forced a download.
+That measured the benchmark, and led to the [scale model](#idle-time-on-a-capped-link).
