@@ -5,17 +5,22 @@ import collections
 import functools
 import itertools
 import logging
+import multiprocessing
+import os
 import time
+from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from typing import Any
 
 import numpy as np
 
 from benchmarks.full_size.context import Context
-from benchmarks.full_size.record_sets import count_unexplained_skips, find_ids, unpack_log
+from benchmarks.full_size.plan import Plan
+from benchmarks.full_size.record_sets import MemberRecords, count_unexplained_skips, find_ids, unpack_log
 from benchmarks.full_size.results import LedgerResult, LoadLog, MachineResult
 from bodega.bench.crowd_check import check_records, collect_record_ids
 from bodega.bench.model import list_versions
-from bodega.bench.model_deltas import StandInModel
-from bodega.bench.model_replay import WeightWindow, count_wrong_slices, select_ranges
+from bodega.bench.model_replay import SentEncoding, WeightWindow, count_wrong_slices, select_ranges
 from bodega.bench.steady import compare_totals
 from bodega.bench.testbed import Testbed
 from bodega.client.models.model_export import download_final_model
@@ -34,6 +39,7 @@ from bodega.transport.router import Router
 logger = logging.getLogger(__name__)
 
 _CONCURRENT_READ_COUNT = 32
+_MAX_WORKER_COUNT = 8
 _REPLAYED_VERSION_COUNT = 16  # Each replay takes all updates up to its version.
 
 
@@ -109,15 +115,17 @@ def find_violations(results: list[MachineResult]) -> dict[str, int]:
         return {"run_incomplete": 1}
     ledger, loads = operator.ledger, [result.load for result in results]
     members = [member for load in loads for member in load.members]
-    logs = [unpack_log(member, ledger.shard_count) for member in members]
     violations = collections.Counter(operator.violations)
+    violations.update(_check_models(operator.plan, ledger, loads))
+    logs = _map_in_threads(lambda member: unpack_log(member, ledger.shard_count), members)
     violations.update(check_records(ledger.updates, logs, ledger.shard_count, operator.plan.preload_count))
     violations["healthy_session_expired"] += sum(len(load.expired_passive_ids) for load in loads)
     trained_ids = np.sort(collect_record_ids(ledger.updates, logs))
     violations["untrained_record_settled"] = sum(
-        count_unexplained_skips(member, trained_ids, ledger.shard_count) for member in members
+        _map_in_threads(
+            lambda member: count_unexplained_skips(member, trained_ids, ledger.shard_count), members
+        )
     )
-    violations.update(_check_models(operator.plan.create_model(), ledger, loads))
     if restore := operator.restore:
         saved_ids = np.sort(collect_record_ids(ledger.updates[: restore.update_count], logs))
         is_saved = find_ids(saved_ids, np.frombuffer(restore.done_ids + restore.won_ids, np.uint64))
@@ -126,13 +134,37 @@ def find_violations(results: list[MachineResult]) -> dict[str, int]:
     return dict(+violations)
 
 
-def _check_models(model: StandInModel, ledger: LedgerResult, loads: list[LoadLog]) -> dict[str, int]:
+def _map_in_threads(function: Callable[[MemberRecords], Any], members: list[MemberRecords]) -> list[Any]:
+    with ThreadPoolExecutor(_count_workers()) as executor:
+        return list(executor.map(function, members))
+
+
+def _count_workers() -> int:
+    return min(len(os.sched_getaffinity(0)), _MAX_WORKER_COUNT)
+
+
+def _replay_slices(
+    plan: Plan,
+    ledger: LedgerResult,
+    encodings: dict[bytes, SentEncoding],
+    worker_count: int,
+    worker_index: int,
+) -> int:
+    windows = [
+        window for window in ledger.weight_windows if window.slice_index % worker_count == worker_index
+    ]
+    return count_wrong_slices(plan.create_model(), windows, ledger.updates, encodings, len(ledger.versions))
+
+
+def _check_models(plan: Plan, ledger: LedgerResult, loads: list[LoadLog]) -> dict[str, int]:
     violations: collections.Counter[str] = collections.Counter()
     if ledger.weight_windows:
         encodings = {digest: encoding for load in loads for digest, encoding in load.encodings}
-        violations["wrong_model_slice"] = count_wrong_slices(
-            model, ledger.weight_windows, ledger.updates, encodings, len(ledger.versions)
-        )
+        count = min(_count_workers(), len(ledger.weight_windows))
+        with ProcessPoolExecutor(count, multiprocessing.get_context("spawn")) as executor:
+            replay_slices = functools.partial(_replay_slices, plan, ledger, encodings, count)
+            violations["wrong_model_slice"] = sum(executor.map(replay_slices, range(count)))
+    model = plan.create_model()
     loaded_models = sorted(set().union(*(load.loaded_models for load in loads)))
     violations["members_got_different_models"] = len(loaded_models) - len(dict(loaded_models))
     for version, data in loaded_models[:: -max(1, len(loaded_models) // _REPLAYED_VERSION_COUNT)]:

@@ -71,6 +71,12 @@ def skip_records_of_unfinished_member(result):
     }
 
 
+def train_preloaded_records(result):
+    member = find_complete_member(result)
+    update_id = member.accepted_update_ids[0]
+    member.bitmaps[update_id] = zlib.compress(b"\xff" * len(zlib.decompress(member.bitmaps[update_id])))
+
+
 def change_loaded_model(result):
     version, data = max(result.load.loaded_models)
     result.load.loaded_models = [(version, (1.001 * np.frombuffer(data)).tobytes())]
@@ -112,6 +118,7 @@ def test_every_answer_is_right_and_measured_with_stand_in_members(tmp_path):
         (repeat_update, "trained_twice"),
         (drop_update, "record_skipped"),
         (skip_records_of_unfinished_member, "untrained_record_settled"),
+        (train_preloaded_records, "done_record_trained"),
         (change_sent_encoding, "wrong_model_slice"),
     ]
     assert_faults_are_found(path, cases)

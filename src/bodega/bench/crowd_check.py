@@ -48,7 +48,9 @@ def check_records(
     record_count = len(record_ids) + other_count
     rows = np.array([0, preloaded_done_count // shard_count])
     first_done_id, end_done_id = compute_preloaded_ids(rows, 0, shard_count)
-    sorted_ids = np.sort(np.append(record_ids, np.uint64(2**64 - 1)))  # A sentinel for `searchsorted`.
+    sorted_ids = np.append(record_ids, np.uint64(2**64 - 1))  # A sentinel for `searchsorted`.
+    del record_ids  # Each copy has 3 GB in a round of the third target.
+    sorted_ids.sort()
     skipped_count = 0
     for corpus, number in ((log.corpus, number) for log in logs for number in log.finished_numbers):
         ids = draw_record_ids(number, corpus, shard_count)
@@ -56,9 +58,7 @@ def check_records(
         skipped_count += int(np.count_nonzero(sorted_ids[sorted_ids.searchsorted(ids)] != ids))
     mismatches = {
         "trained_twice": int(np.count_nonzero(sorted_ids[1:] == sorted_ids[:-1])),
-        "done_record_trained": int(
-            np.count_nonzero((record_ids >= first_done_id) & (record_ids < end_done_id))
-        ),
+        "done_record_trained": int(np.ptp(sorted_ids.searchsorted([first_done_id, end_done_id]))),
         "record_skipped": skipped_count,
         "accepted_update_missing": len(confirmed_ids.difference(update.update_id for update in updates)),
         "record_never_submitted": abs(sum(update.record_count for update in updates) - record_count),

@@ -5,7 +5,6 @@ import contextlib
 from bodega.protocol.blobs import BlobLocation
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.stores.store_messages import BlobChunk, ReadChunk
-from bodega.transport.bulk.payloads import MIN_PAYLOAD_BYTES
 from bodega.transport.router import Router
 from bodega.transport.store_choice import ReadSources, find_zone_cache
 from bodega.transport.transfer_meter import TransferPurpose
@@ -32,7 +31,6 @@ class CacheFiller:
             with contextlib.suppress(BodegaError):
                 source, chunk = await self._sources.race_replicas(store, request, location)
                 self._router.transfer_meter.record_bytes(TransferPurpose.CACHE_FILL, source, len(chunk.data))
-                if len(chunk.data) < MIN_PAYLOAD_BYTES:  # The view would retain all frames of its read.
-                    chunk.data = bytes(chunk.data)
+                chunk.data = bytes(chunk.data)  # A view would retain the buffer of its whole batch of reads.
                 return chunk
         return None
