@@ -41,9 +41,11 @@ That leaves 16.1 GB for versions and 6.8 GB for updates, of which the log gets a
 | One continuous rule, in which updates may take a version's bytes from the outage's reserve | Rejected. Clusters that survive an outage today would stall in one. The price of two regimes is that a disk just above the threshold has less room for updates than one just below. |
 | Staggered checkpoints | Not built. They would save 6 GB more, but [no version would be stored whole](model-checkpoints.md#choices). |
 
-**What failed.** `tests/simulation/test_undersized_disks.py` has nine disks of 125 bytes per parameter in all, against the 145 of the 51 servers. Its small slices go to fixed peers, so some disks fill up completely.
+**What failed.** `tests/simulation/test_undersized_disks.py` had nine disks of 125 bytes per parameter in all (now 118), against the 145 of the 51 servers. Its small slices go to fixed peers, so some disks fill up completely.
 
 - At first any store's refusal ended the log, and 21 of 28 versions were checkpoints. Now that takes most stores, or 5 s without an accepted update.
 - Then 14 of 24 were: superseded blobs, which are deleted only as updates need their space, had counted as used.
 - Then 7 of 20 were: reports and refusals from during a checkpoint demanded the next one. Now 3 of 19 are.
 - The stores of a host estimate its usage from their own. One that held more than the others reserved too little, and a test with five stores on one disk stalled. No reserve is now below the share.
+
+With five members and a zone down, the versions stop, as calculated. They continue when it returns, and no update is lost. With 24 stores, 192 slices and 145 bytes per parameter, all 15 versions of a segment were logged.

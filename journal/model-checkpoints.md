@@ -146,5 +146,21 @@ The second row separates the two changes. We expected eight slices to halve a ve
 **Left as it is.**
 
 - LoRA and `rotated2` runs store every version unless the operator enables `logged-versions`, because members of 0.6.0 may join them. With 4,000 members, their unsampled updates have 15 times the bytes of a version within a round, so a segment would end at once.
-- A finished run keeps at most three segments' updates, or 44 bytes per F32 parameter, until `model forget --include-log`. They are what reproduces the version before a bad update.
+- A finished run keeps at most three segments' updates, or 88 bytes per F32 parameter, until `model forget --include-log`. They are what reproduces the version before a bad update.
 - A fold reads one range per update and slice. It has 140 KB at 8 billion parameters (calculated), and 13 KB at 168 million.
+
+## Longer segments
+
+With 16 members and 20 million parameters, copies of versions were still 3 bytes per uploaded byte, and half of them were checkpoints: a segment's updates reached a checkpoint's size after nine versions.
+That limit assumed frequent replays, and disks that held the log twice. [Moves are now rarer](slice-owners.md#the-price-of-a-move), and [the stores bound the log themselves](disk-reserve.md#undersized-disks), so it is doubled. The longest replay reads half as much again.
+
+| Two alternating runs of 20 s, on three cores of a busy machine | Once a checkpoint's size | Twice |
+|---|---|---|
+| Server CPU-ms per million parameters | 9.2, 9.3 | 8.5, 8.6 |
+| Stores; aggregators | 4.7-4.8; 2.6-2.8 | 4.3-4.4; 2.4-2.5 |
+| Copies of versions, per uploaded byte | 2.9, 3.0 | 2.0, 2.2 |
+
+Two earlier runs of the first column took 8.4 and 8.5, so the machine's load moves the total as much as this change does. The bytes are the reliable figure.
+
+**The goal of 8 is missed.** The stores write three copies of each unsampled update, and as many bytes again for versions. The aggregator's profile is flat: 37% arithmetic kernels, 24% Linux, 19% Python, 6% hashing and 4% encryption.
+So its arithmetic alone is 0.9 of its 2.5 CPU-ms. Only fewer versions would lower that, and they [cost quality](version-cadence.md).

@@ -106,13 +106,13 @@ One run of `bodega bench --scenario slow-server --case link`, with 8 million par
 ## The price of a move
 
 **Problem.** On nine servers, loading was still 17% of the slices' time. The relapse rule counted only late folds. A node's report of a defect moved its slices at once, and the report's end moved them back at once, in the middle of a segment, where each load is a replay.
-Each change also rehashed all slices, which moved 7 to 14 of 477 between healthy owners. At 8 billion parameters, one move from one of nine owners reads 13 to 26 GB (calculated).
+Each change also rehashed all slices, which moved 7 to 14 of 477 between healthy owners. At 8 billion parameters, one move from one of nine owners reads 13 to 39 GB (calculated).
 
 | Rule | What it saves |
 |---|---|
 | Each slice has a *home* among all aggregators, whatever their health. Only an excluded owner's slices move, to the least loaded ones. | The moves between healthy owners |
 | A report excludes an owner like a late fold does: for 30 s after its end, and four times as long after each relapse. | With a report that comes and goes every 20 s, one move instead of four round trips (simulated) |
-| Slices return only when the base version is a checkpoint. | The replay, which is up to half of a load's bytes and nearly all of its requests and arithmetic |
+| Slices return only when the base version is a checkpoint. | The replay, which is up to two thirds of a load's bytes and nearly all of its requests and arithmetic |
 | Slices leave once the consecutive delays have cost as much as their load, estimated at 100 MB/s per aggregator. A report alone moves them only if that is under 2 s. They stay away for 50 times as long. | All moves for a short disturbance, if the model is large |
 
 The last rule is that of renting or buying: whatever the fault's length, it loses at most twice what the better choice would have. The estimate is 0.6 to 1.2 s for 168 million parameters on nine servers, so those move as before, and 17 to 34 s for 8 billion.

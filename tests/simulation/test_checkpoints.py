@@ -134,7 +134,7 @@ async def test_the_updates_of_a_segment_are_bounded(harness, monkeypatch, limit_
     if limit_name == "count":
         monkeypatch.setattr(aggregator, "_MAX_LOGGED_UPDATE_COUNT", 3)
     else:
-        monkeypatch.setattr(aggregator.Aggregator, "_estimate_update_bytes", lambda *_: 2**22 / 2.5)
+        monkeypatch.setattr(aggregator.Aggregator, "_estimate_update_bytes", lambda *_: 2**23 / 2.5)
     async with harness.create_client(create_texts(20)) as client:
         newest = await train_tasks(harness, client.iter_tasks(1), 4)
         assert list_segments(newest) == [(0, (1, 2)), (3, (4,))]

@@ -5,6 +5,7 @@ import asyncio
 import numpy as np
 import pytest
 
+from bodega.aggregation import aggregator
 from bodega.client.models.model_export import export_model, list_retained_versions
 from bodega.protocol.ledger_messages import EnableFeature, GetModelVersion, ListModelVersions
 from bodega.protocol.model import slices
@@ -21,8 +22,8 @@ SERVER_COUNT, SLICE_COUNT, SLICE_BYTES = 9, 9, 2**16
 PARAMETER_COUNT = SLICE_COUNT * SLICE_BYTES // 4
 INITIAL = {"weight": np.random.default_rng(0).normal(0, 1, PARAMETER_COUNT).astype(np.float32)}
 # 51 disks of 22.8 GB have 145 bytes for each of 8 billion parameters. Here they have less.
-DISK_BYTES = 125 * PARAMETER_COUNT // SERVER_COUNT
-TASK_COUNT = 10  # Of each of two members.
+DISK_BYTES = 118 * PARAMETER_COUNT // SERVER_COUNT
+TASK_COUNT = 10  # Of each member.
 
 
 @pytest.fixture(autouse=True)
@@ -50,13 +51,16 @@ async def train_member(harness, name):
             assert (await task.submit({"weight": delta.astype(np.float32)})).accepted
 
 
-@simulate(
+simulate_small_disks = simulate(
     aggregation=Aggregation.MEAN,
     node_count=SERVER_COUNT,
     zone_count=3,
     shard_count=1,
     settings={"store": {"min_free_bytes": 0}},
 )
+
+
+@simulate_small_disks
 async def test_the_run_logs_versions_and_retains_two_checkpoints(harness, tmp_path):
     router = harness.cluster.router
     assert router.topology.blob_quorum_size == 3
@@ -71,3 +75,20 @@ async def test_the_run_logs_versions_and_retains_two_checkpoints(harness, tmp_pa
     for version in checkpoints[-2:]:
         await export_model(router, tmp_path / "model.safetensors", {}, version)  # It verifies the digests.
     assert harness.cluster.log_checker.check_count > 10
+
+
+@simulate_small_disks
+async def test_the_run_ends_with_every_update_after_a_zone_has_returned(harness, tmp_path, monkeypatch):
+    monkeypatch.setattr(aggregator, "MAX_LOGGED_VERSION_COUNT", 3)
+    simulated, router = harness.cluster, harness.cluster.router
+    await router.call_leader(EnableFeature(LOGGED_VERSIONS))
+    members = asyncio.gather(*(train_member(harness, f"member {index}") for index in range(5)))
+    await router.call_leader(GetModelVersion(20, 30.0))
+    for node in simulated.nodes[2::3]:
+        for server in simulated.get_node_servers(node):
+            server.kill()
+    await asyncio.sleep(30)
+    assert not members.done()  # Six disks cannot hold three copies of two checkpoints.
+    simulated.clear_faults()
+    await members
+    assert (await export_model(router, tmp_path / "model.safetensors", {})).update_count == 5 * TASK_COUNT

@@ -83,6 +83,7 @@ _MIN_VERSION_CAPACITY = 32
 # A replay reads one range per update and slice, however small. So a segment has at most this many updates for
 # each 8 MiB of a slice (journal/model-checkpoints.md).
 _MAX_LOGGED_UPDATE_COUNT = 1024
+_MAX_LOG_SIZE_RATIO = 2  # Of a segment's updates to its checkpoint.
 # An anchor has the bytes of eight updates, and a logged one costs each joining member its steps. So only
 # a round of at most this many updates logs its anchor.
 _MAX_SHORT_ROUND_UPDATE_COUNT = 48
@@ -352,7 +353,7 @@ class Aggregator:
     async def _publish_version(self, state: AggregationState, updates: list[AcceptedUpdate]) -> None:
         base, start_time = state.model, asyncio.get_running_loop().time()
         byte_count = sum(map(self._estimate_update_bytes, updates))
-        byte_count += (3 if base and base.is_logged else 2) * self._version_byte_count  # A replay reads two.
+        byte_count += (2 + _MAX_LOG_SIZE_RATIO * bool(base and base.is_logged)) * self._version_byte_count
         slice_seconds = byte_count / len(self._worker.layout.slices) / _MIN_BYTES_PER_SECOND
         self._expect_progress(slice_seconds)
 
@@ -414,7 +415,7 @@ class Aggregator:
             and base.checkpoint.last_update_number >= state.min_log_start_number
             and base.version - base.checkpoint.version < MAX_LOGGED_VERSION_COUNT
             and update_count < _MAX_LOGGED_UPDATE_COUNT * max(1, self._worker.layout.slice_byte_count >> 23)
-            and update_count * mean_byte_count < self._version_byte_count
+            and update_count * mean_byte_count < _MAX_LOG_SIZE_RATIO * self._version_byte_count
             and all(update.weight and not update.is_lost for update in updates)
         )
 
