@@ -24,6 +24,8 @@ from bodega.runtime.disk import Disk
 SETTINGS = IndexSettings(step_pause_ratio=0.0, step_entry_count=2**20, direct_reads=True)
 ARRAY_TAG_COUNT = 2**22
 CLAIM_TAG_COUNT = 1000
+# At 100,000 records/s on 67 shards, one read of a leader's HolderCache, and half of a full memtable.
+INTERVAL_TAG_COUNT, MEMTABLE_TAG_COUNT = 15_000, 1_000_000
 MEMBER_COUNT, MEMBER_RECORD_COUNT = 4000, 5000
 
 
@@ -61,7 +63,10 @@ async def measure_reads(directory, tag_count):
     for name, read_holders, count in [
         ("grant", look_up_claims, 200_000),
         *(("expiry", search_tags, count) for count in (10_000, 100_000, 1_000_000, 4_000_000)),
+        *[("interval", search_tags, INTERVAL_TAG_COUNT)] * 3,
     ]:
+        if name == "interval" and not index.unflushed_tag_count:
+            index.add_tags(compute_tags(np.arange(MEMTABLE_TAG_COUNT, dtype=np.uint64) + tag_count, 1), 2)
         tags = compute_tags(generator.choice(tag_count, count, replace=False).astype(np.uint64), 1)
         old_byte_count = index.get_metrics()["searched_bytes"]
         figures = await measure_call(count, read_holders(tags))

@@ -52,8 +52,10 @@ class RunIdentityRules:
         """
         if self._normalization == Normalization.PASSAGES and max(identities, default=b"") >= STRUCTURE_PREFIX:
             raise InvalidRecordError(f"field {self._paths[0]!r} is a list or an object; {PLAIN_TEXT_REASON}")
-        if self._identity_version == IGNORED_MARK_IDENTITY_VERSION and _ENCODED_MARK in b"".join(identities):
-            identities = list(map(self._remove_leading_marks, identities))
+        if self._identity_version == IGNORED_MARK_IDENTITY_VERSION:
+            data = b"".join(identities)
+            if _ENCODED_MARK[0] in data and _ENCODED_MARK in data:  # The search for one byte is far faster.
+                identities = list(map(self._remove_leading_marks, identities))
         if self._recipe is None:
             return identities
         if rows is None:
