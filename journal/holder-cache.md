@@ -29,3 +29,26 @@ The figures are calculated for a server with 80 GB of buckets and 40 million ope
 | A registration looks its tags up in the claim table, and appends its member. | The index is not read again. A read first waits until all earlier proposals are applied, or a registration between the two would be in neither. |
 | A new leader reads its open claims and the retained freed tags in one pass, and a large expiry waits for that pass. | Two scans at once would each take twice as long. |
 | A tag keeps at least 17 holders, and more while the shard has under 2 million open tags. | It bounds the memory. An expiry with up to 32,768 tags beyond that bound reads them again, so one victim's tags still reach only their holders. |
+
+## Measured
+
+`bodega bench --scenario outage --sessions 300 --records 90000 --shards 9 --lease-seconds 20 --preload 150000000 --register --set index.direct_reads=true`, on four cores of a busy host, one run each. It frees 13.5 million tags, and the survivors register after the grants.
+`--set shard.max_takeover_read_bytes=50000000` makes that index count as a large one. [The full size](takeover-goals.md) has 13 times as many.
+
+| | Without the cache | With it | With it, and one of three servers killed at the first expiry |
+|---|---|---|---|
+| Read from the index after the first expiry | 875 MB | None | 57 MB, by the new leaders |
+| Registries' CPU-s from then on | 6.1 | 4.1 | 5.0 |
+| Longest takeover | 2.5 s | 2.3 s | 2.7 s |
+| The cache | | 36 MB | 36 MB |
+
+The time hardly differs, since this disk scans that index in a second. What carries over to 80 billion tags is that no read remains.
+
+**Memory** is 2.7 B per open tag if a third have one other holder, or 0.11 GB per server at the target. It counts towards `shard.memory_bytes`. A new leader's pass briefly needs more, by calculation under 100 B per open tag of its shard.
+
+**CPU time is the price.** `python benchmarks/holder_search.py` took 6.0, 6.2 and 6.9 µs per tag for one interval's 15,000 tags, with direct reads of a run of 200 million and a memtable of a million.
+So with a large index the main number rises by 6 to 7 CPU-s per million records, which is a sixth of [its 38](third-target.md#after-the-first-fixes). With a smaller index the cost is one timer per shard.
+Two thirds of those reads find only the claimer. A second filter key for tags with later registrants would avoid them, but changes the file format, and would have to cover claimers that never registered. It was not built.
+
+**A failover** still needs one scan, but only of the shards that moved. By calculation, one failed server of nine gives each other one 10 GB to scan, or 3.3 s at 3 GB/s, and a lost site 40 GB, or 13 s.
+One pass keeps 1 MiB in flight, and read 0.8 GB/s on the test disk, at which a shard of 11 GB takes 14 s. After a restart of the whole cluster, the first 27 s or more are as without the cache.

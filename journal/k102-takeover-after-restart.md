@@ -28,8 +28,9 @@ With a tag cache the bound is possible, but `Corpus.iter_tags` yields in source 
 |---|---|---|
 | 5 million | 14.6 | 1.4, 1.5, 1.7 |
 | 20 million | 63.2 | 5.9, 6.2 |
+| 50 million, later, on 4 cores, until all were registered | 103.6 | 8.3, 9.7, 10.2 |
 
-Extrapolated to the brief's 50 million, a restart with its cache loads in about 15 s. A slower disk or processor, a record filter or changed files can still make it miss the 30 s; those were not measured. Without the cache, loading takes 30 s at about 10 million records.
+So a restart with its cache keeps the 30 s at the brief's largest size. Without it, the OPRF's kernel alone needs 7.7 CPU-µs per record at the member and the key service together, or 385 CPU-s, of which no part can be skipped. A slower disk or processor, a record filter or changed files can still make it miss the 30 s; those were not measured. Without the cache, loading takes 30 s at 10 to 15 million records.
 
 **No small fix exists.** This is from reading the code. `_read_tags` already loads without waiting for registration or training, so there is no wait to remove.
 Searching the cached keys for freed fingerprints first would need the same read and the same derivation of every tag. A saved index by fingerprint avoids that, but `_add_tags` applies the saved states, the exclusions and the record filter in source order, and each would need random access.

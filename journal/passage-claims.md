@@ -68,7 +68,7 @@ A plain list takes 4 bytes per tag, and 500,000 just fit. Only the request has i
 
 The first change was the predicted one, and hardly moved the peak. Tracing the allocations showed the real one: a round read every block with one of its regions at once. A block spans 128 passages *per shard*, so that is 12 times the round with 6 shards, and would be 600 times with 300. The CPU time of those reads still grows so.
 
-**The servers' cost** is 1.6 times that of records with 6 shards and 2.6 times with 48 ([figures](../docs/performance/tagging.md#a-run-of-passages)); the goal is 1.5. Tasks of 65,536 did not help: 33 and 37 µs against 11 with 48 shards, before the following change.
+**The servers' cost** was 1.6 times that of records with 6 shards (55-57 µs per tag against 33-34) and 2.6 times with 48 (129 against 49), until [done claims](#done-claims) were told apart; the goal is 1.5. Tasks of 65,536 did not help: 33 and 37 µs against 11 with 48 shards, before the following change.
 In the simulator, four mirrors on 24 shards sent 7,298 claims, where records need 393. Of those, 5,081 belonged to rounds of freed passages, mostly of one document each, because a round's size was counted in freed passages but spent in whole documents. Taking those together left 4,709.
 The limit of this design is about 1,300: a request per shard and round. Each update also makes a log entry on every shard, 720 here against 63. Many members share those rounds of replication, but not the requests; that was not measured.
 A miss that grows with the shards can only be removed by rounds that grow with them, which mirrors would pay for in hoarding.
@@ -84,7 +84,9 @@ Each such round also took the stretch's other contested passages, lost their lea
 | Confirm with `LookUpTags` or `RegisterTags` | The first has no mark. The second writes a log entry for a record that is not done, and neither names its claim. |
 | **Confirm with a plain claim per shard, late** | Chosen. A member with one record that is certainly not done cannot end, so it asks only once all of its claims are done or accepted in part. It also asks after 30 s, and at once if it waits for its minimum or has too many contested records. |
 
-That left 2,100 requests, against 373 for records, and the job took 23.2 virtual seconds instead of 26.4. Of those requests, 1,091 grant something, 564 are for leaders, and under 100 are the confirmations.
+That left 2,100 requests, against 373 for records, and the job took 23.2 virtual seconds instead of 26.4. Of those requests, 1,091 grant something, 564 are for leaders, and 97 are the confirmations.
+On a real cluster the servers' cost is now 1.25 times that of records with 6 shards, and 1.6 to 1.7 times with 48 ([figures](../docs/performance/tagging.md#a-run-of-passages)).
+What remains is one grant and one acceptance per shard and task. Leaders only on the lowest eighth of the shards would save perhaps a fifth of the requests, but leave a quarter of the documents of ten passages without one. That was not built.
 
 ## What remains
 

@@ -64,3 +64,18 @@ The aim is twice the limit, 36.6 s for the first column. The tail is 2% of the t
 
 Removing all idle time would only just reach the aim, so the members' cost per record must shrink too. Nothing has been changed yet. The time blocked for batches is not split between claims, reads and the GIL, nor
 the kernel's time between sending and files. [An earlier timeline](main-job-throughput.md) found the same two phases with 16 members.
+
+## The members' CPU time
+
+A sampling profile of one member with 3 million of those records, on four cores of a busy host. It took 12.8 CPU-µs per record.
+
+| Part | Share of the samples |
+|---|---|
+| The OPRF's kernel, SHA-256 and the blinding's randomness, which the limit counts | 29% |
+| Reading, parsing, validating and chunking the source | 22% |
+| Reading and verifying each record again for its task; `pread` alone has 13% | 19% |
+| The event loop: TLS, registration, claims and the tag cache's files | 19% |
+| The trainer's thread | 6% |
+
+The largest part that could simply be removed was a search for byte order marks, with 2.4%. It now takes 0.02 µs per record instead of 0.34. No other single line has over 3%, apart from the kernel, SHA-256 and `pread`.
+Twice the limit needs a quarter less time, so it needs both fewer second reads and no wait for verdicts, which this benchmark's trainer does not overlap. The ratio of 2.7 was not measured again.
