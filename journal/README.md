@@ -76,6 +76,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [Notices go to the holders of a freed tag](notices-to-holders.md)
 - [Reading the holders of claimed tags before they expire](holder-cache.md)
 - [One large join](large-join.md)
+- [The goals for takeovers, waiting and joins](takeover-goals.md)
 - [The default shard count, and its upper limit](shard-count.md)
 - [What an update covers](client-tasks.md)
 - [500,000 records per second through the public API](client-throughput.md)

@@ -1,0 +1,28 @@
+# The goals for takeovers, waiting and joins
+
+`benchmarks/takeover_goals.sh` runs the loads that are named in backticks, with 4,000 members. A figure comes from an otherwise idle 32-core machine unless its row says otherwise. No run had a wrong answer.
+
+| Goal | Measured | For a miss: the limit, and the cause |
+|---|---|---|
+| `outage`: longest takeover of 15 s; 1 GB of notices | 14.2 s; 2.4 MB, in one run. [Three earlier ones](notices-to-holders.md#result) took 9.8-11.6 s. | |
+| 30 million freed tags and six survivors: 15 s | 6.3-7.2 s | |
+| `large`, 180 million freed tags with the index on disk: 30 s | 25.7 s in one run, before the [holder cache](holder-cache.md) | |
+| `large-kill`, the same with that cache and a killed server: 30 s | Not run at this size | |
+| `outage-kill`: 30 s | 14.2 s in one run | |
+| `holders-5`: 30 s | 7.3 s with 600 members | |
+| `holders-50`: 30 s | 7.7 s with 600 members | |
+| `holders-2000`: 30 s | 6.2 s with 301 holders | |
+| All known holders dead | 3.1 s with 600 members | |
+| A holder that registers after the grant | Every survivor of these loads does. | |
+| The index: under 34 B per tag and replica | 29.5-30.2 B with a third shared, in part calculated | Exceeded from 1.6 holders per tag, since each takes 9.4 B |
+| A slow mirror: 220 s | [183-185 s](moving-claims.md#measured) | |
+| Equal mirrors: 150 s | 140-146 s | |
+| `waiters`: under 0.5 server cores | 0.39 for the whole cluster, in one run of 2,000 waiters with 2,000 records each, on four cores of a busy host | |
+| `stale`: a million records skipped per second, 80 ms away | 1.07 and 1.12 million, on three cores of a busy host | |
+| A join of 50 million against an index on disk: twice its reads | [1.7 times](registration-sweep.md#a-sweep-waited-for-members-that-never-came) for three joins of 9 million through a failover. [One of 20 million](large-join.md) took 18 s, and 22 s through a failover, on four cores; its 4 million reads alone would take 25 s if each were separate. | Not run with 50 million |
+| The whole job: twice its limit | **2.7 times** | 18.3 s. The members' CPU time is [spread over many small parts](where-the-time-goes.md#the-members-cpu-time), and a quarter of the cores wait for verdicts. |
+| A default shard count for four times the servers, if it costs under 10% | **[Not adopted](shard-count.md): 14%** | Each claim goes to one shard. `node add` and `init` have their messages. |
+| K83 | Closed | |
+| K85 | **Open** | [A longer deferral](k85-mass-reconnection.md) would delay takeovers by minutes on poor links. |
+| K102 | 8-10 s for 50 million records with the tag cache; **104 s** without | [Every record must be tagged again](k102-takeover-after-restart.md), which takes 385 CPU-s with the OPRF. |
+| Passages: 1.5 times the servers' CPU time of records | 1.25 times with 6 shards; **1.6-1.7** with 48 | [One grant and one acceptance per shard and task](passage-claims.md#done-claims) |
