@@ -17,7 +17,7 @@ The first kernel took a sample of 65,536 values, which touched nearly every cach
 ## Between tasks
 
 This time does not depend on the task's size, so only a longer task or an overlap lowers its share. [Overlapping costs loss](overlapped-transfers.md), about 0.01 for each tenth of a task, and a record is trained only once.
-So a recipe waits, and sizes its tasks instead: a task trains 100 times as long as the shortest of the last three pauses.
+So a recipe [overlaps only a short pause](overlapped-transfers.md#recipes), and mainly sizes its tasks: a task trains 100 times as long as the shortest of the last three pauses.
 
 | Limit | Reason |
 |---|---|
@@ -50,7 +50,39 @@ The five loops ran at once, each with one thread. Tasks had 25 steps before the 
 | A recipe | 98.9, 100.4, 95.2 | 100.4, 107.1, 107.0 | 3.29, 3.20, 3.15 | 2.29, 2.42, 2.34 |
 
 A step takes 570 ms, so the checksums' gain of 3 ms is below the noise. Values above 100 are noise or an effect of the order, since the plain loop always runs first. Only the recipe's gain between tasks is clear.
-With the time between tasks, 4 of 15 runs were below 98%; [the table](../docs/integrations.md#cost-on-a-gpu) has all. On a busy machine, runs ranged from 87 to 113%.
+With the time between tasks, the 15 runs ranged from 93.9 to 106.2%, and 4 were below 98%. On a busy machine, runs ranged from 87 to 113%.
 
 By their parts, 3 ms per step and 0.5 s per task are 1.5% of a 52 s task. The recipe's 2.3 s need a task of about three minutes, which its sizing reaches; that was not timed.
-`iter_steps` also registers a hook on each parameter in each iteration, which took 3 ms under a profiler and could be done once per loop.
+
+## Resolving the overhead
+
+Those rates cannot show 2%. Neither did the process's CPU time in 24 pairs of alternating order on a busy machine: the 95% interval of `train_model`'s added time was -5.9 to 5.0 ms, of a 120 ms step.
+The variance is that of the work that both loops share, so the model `skipped-layers` omits it, and keeps the modules, the tensors and their gradients. Its step takes 20 ms, or 50 ms in `Trainer`.
+The pause is timed directly, from the last step to the next task's first batch. Operator calls are counted in a pair of their own.
+
+These are three alternating runs of 0557686c and f4d782e6 on an otherwise idle 32-core machine, with ten loops at once. Each figure is the median of ten pairs, whose 95% interval is typically 2 ms to either side. Every record count was exact.
+
+| Loop | Added operator calls, before and after | CPU-ms per step, before | After | Seconds per task, before | After |
+|---|---|---|---|---|---|
+| `train_model` | 6, 6 | 7.2, 5.0, 4.4 | 5.7, 4.6, 4.6 | 0.66, 0.59, 0.64 | 0.42, 0.38, 0.41 |
+| `iter_steps` | 21, 21 | 14.0, 9.8, 11.7 | 7.7, 8.0, 9.2 | 0.63, 0.52, 0.54 | 0.42, 0.39, 0.45 |
+| `train_task` | 6, 6 | 5.7, 4.2, 5.8 | 4.2, 5.1, 7.9 | 0.53, 0.50, 0.46 | 0.43, 0.41, 0.40 |
+| `fit_task` | 8, 8 | 7.4, 5.1, 3.8 | 7.3, 5.4, 5.3 | 0.65, 0.54, 0.55 | 0.46, 0.38, 0.44 |
+| A recipe | 4,032, 2 | 25.3, 19.8, 18.0 | 4.9, 4.9, 5.0 | 0.75, 0.58, 0.63 | 0.48, 0.49, 0.49 |
+
+Each change has its own cells. A recipe now uses the fused AdamW on a CPU too, as the plain loop does. `iter_steps` registers its 448 gradient hooks once per loop instead of once per step.
+The pause fell because a task lists the model's modules less often: it made ten `state_dict` calls and now makes four, and no longer searches for FSDP2 without a process group. The other steps are unchanged within the noise.
+
+`narrow` with 16 tokens per step, whose 110 to 150 ms are nearly all dispatch, is the worst case for this model. Its steps had 94 to 99% of the plain rate in `train_model` and `fit_task`, 95 to 101% in `train_task`, 94 to 97% in a recipe and 90 to 94% in `iter_steps`.
+A recipe's pause was 1.4 s there, of which about 0.9 s is its check for divergence.
+
+## Remaining misses
+
+| Miss | Limit | Measured cause |
+|---|---|---|
+| Steps under about 0.25 s lose over 2%, whatever the task's length | Two reads of 5 MB, 0.14 ms | Three scans are 3 to 4 of the 5 ms. In a profile, 60% of that is the kernel, which multiplies each value of a small tensor in 64 bits, and the rest reads 448 tensors' addresses and sizes. Addresses cannot be cached, since a write to `.data` replaces them. |
+| `iter_steps` needs 0.4 s | The same | Another 3 to 4 ms: 448 Python hooks per backward pass, and the version counters. They find the wrong loops that the other connectors cannot have. |
+| Tasks under about 20 s lose over 2% | About 0.1 s, to encode, aggregate and fetch the update | Most of the rest is walking PEFT's module tree for names, frozen tensors and hooks. A cache would miss a replaced module. |
+
+**GPU.** Further requests got no machine either. On meta tensors, the checks make 129 operator calls per step for `lora-8b`, and 458 for `full-1b`; they were 147 and 868 before large tensors shared their last calls.
+For `full-1b`, two reads of 2.5 GB need 1.2 ms on an H200, about 2% of an estimated 65 ms step of 4,096 tokens, before those launches. So I expect it to miss 98% without gradient accumulation. That is a prediction, not a measurement.
