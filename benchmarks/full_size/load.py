@@ -149,14 +149,14 @@ class TrainerWorker(LoadWorker):
     async def _run_slot(self, slot: int) -> None:
         plan, schedule = self._plan, await self._create_schedule(slot)
         downloader = None if slot >= plan.trainer_count - plan.production_trainer_count else self._downloader
-        has_anchor = True  # The first member stands for one that had joined before the run's measured part.
+        has_model = True  # The first member stands for one whose task is running.
         for number in itertools.count(slot + 1, plan.trainer_count):
             member = self._create_member(number, plan_corpus(plan, number))
-            member.has_anchor = has_anchor and downloader is not None
+            member.has_model = has_model and downloader is not None
             member.create_tagged_client(slot, downloader)
             self._start_member(member, schedule)
             await member.has_left_slot.wait()
-            has_anchor = member.has_vanished
+            has_model = member.has_vanished
             if member.has_failed:
                 return
 

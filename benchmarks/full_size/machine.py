@@ -1,6 +1,7 @@
 """Runs the roles that the plan gives to one host. The last load host is also the operator's."""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Awaitable, Callable
 from pathlib import Path
@@ -62,7 +63,8 @@ async def run_machine(run: RunDirectory, host: str, output_path: Path) -> Machin
 async def _save_periodically(result: MachineResult, path: Path) -> None:
     while True:
         await asyncio.sleep(_SAVE_SECONDS)
-        await run_blocking(write_result, path, msgspec.msgpack.encode(result))
+        with contextlib.suppress(OSError):  # A member may have filled the disk for a while.
+            await run_blocking(write_result, path, msgspec.msgpack.encode(result))
 
 
 async def _run_operator(context: Context) -> None:

@@ -3,6 +3,7 @@
 import array
 import asyncio
 import dataclasses
+import functools
 import logging
 import shutil
 import tempfile
@@ -32,7 +33,7 @@ from bodega.protocol.config import Credentials
 from bodega.protocol.ledger_messages import GetModelVersion, ModelVersion
 from bodega.protocol.records.tags import TagArray
 from bodega.protocol.stores.buffers import BlobData
-from bodega.protocol.tensors import read_update_header
+from bodega.protocol.tensors import Tensors, read_update_header
 from bodega.protocol.topology import Topology
 from bodega.runtime.environment import Runtime
 from bodega.runtime.memory_limit import read_memory_limit
@@ -55,6 +56,12 @@ def plan_corpus(plan: Plan, number: int) -> CorpusSpec:
     fraction = _PRELOADED_FRACTION if plan.preload_count else 0.0
     record_count = round(task_count * records_per_task)
     return CorpusSpec(record_count, pool_size, SHARED_FRACTION - fraction, 0, plan.preload_count, fraction)
+
+
+def _decode_without_arrays(model: Model) -> Tensors:
+    """Decode every value of a model that does not fit the memory, and keep only its exact tensor."""
+    _ = model.quantizable_schema
+    return {EXACT_TENSOR_NAME: model.tensors[EXACT_TENSOR_NAME]}
 
 
 class _ChunkedCorpus(TaggedCorpus):
@@ -82,6 +89,7 @@ class Member:
     ) -> None:
         self.number, self.record_count = number, corpus.record_count
         self.has_anchor = False  # If so, a stand-in's first download is like its later ones.
+        self.has_model = False  # If so, a stand-in's first task needs no download.
         self.has_vanished = self.has_failed = False
         self.has_left_slot = asyncio.Event()  # It has no full task left, or has ended.
         self._plan, self._model, self._load_log = environment.plan, environment.model, environment.log
@@ -157,14 +165,16 @@ class Member:
             """Each task stands for that of another member, whose previous download is one round old."""
             start_time, node = time.time(), self._get_gateway_node()
             is_first = not (self._task_count or self.has_anchor)
+            if self.has_model and not self._task_count:
+                return self._downloader.create_model(version)
             if self._downloader:
                 model = await self._downloader.fetch_version(router, version, is_first)
             else:
                 model = await fetch_version(
                     router, models._directory, version, None, False, anchors, models._files
                 )
-                if 2 * model.byte_count > read_memory_limit():  # Its submission still decodes every value.
-                    model.create_arrays = lambda: {EXACT_TENSOR_NAME: model.tensors[EXACT_TENSOR_NAME]}
+                if 2 * model.byte_count > read_memory_limit():
+                    model.create_arrays = functools.partial(_decode_without_arrays, model)
             kind = WaitKind.FIRST_DOWNLOAD if is_first else WaitKind.DOWNLOAD
             self._load_log.add_wait(kind, start_time, time.time() - start_time, node)
             return model

@@ -47,6 +47,9 @@ class StandInDownloader:
                 logger.warning("the download of version %d starts again", version.version)
                 await asyncio.sleep(_RETRY_SECONDS)
                 version = await router.call_leader(GetModelVersion())
+        return self.create_model(version)
+
+    def create_model(self, version: ModelVersion) -> Model:
         model = Model(version, self._data)
         model.create_arrays = dict  # A stand-in's `load_model` returns no tensors.
         model.quantizable_schema = {  # The property would read all values.
