@@ -88,6 +88,8 @@ def add_plan_options(command: Callable[..., None]) -> Callable[..., None]:
     )
     description = "During this phase, that many more trainers run at the pace of the others."
     command = click.option("--surge", type=(str, int), metavar="NAME TRAINERS", help=description)(command)
+    description = "During this phase, stand-ins download nothing. With a high load, that advances the round."
+    command = click.option("--skip-downloads", "upload_phase", metavar="NAME", help=description)(command)
     description = "Has the previous release. Rehearse an upgrade, a backup, a lost site and a restore."
     return click.option("--previous-python", help=description)(command)
 
@@ -97,6 +99,7 @@ def create_plan(
     previous_load_ratio: float,
     phases: list[tuple[Any, ...]],
     vanishing_phase: str | None,
+    upload_phase: str | None,
     large_join: tuple[str, int] | None,
     surge: tuple[str, int] | None,
     **options: Any,
@@ -109,7 +112,7 @@ def create_plan(
     extra_counts = dict([surge] if surge else [])
     if len(names) < len(phases):
         raise click.UsageError("each --phase needs its own name")
-    if unknown_names := {vanishing_phase, *joining_counts, *extra_counts} - {None, *names}:
+    if unknown_names := {vanishing_phase, upload_phase, *joining_counts, *extra_counts} - {None, *names}:
         raise click.UsageError(f"no --phase has the name {unknown_names.pop()!r}")
     if previous_python:
         options["production_trainer_count"] = options["trainer_count"]
@@ -123,6 +126,7 @@ def create_plan(
                 name == vanishing_phase,
                 joining_counts.get(name, 0),
                 extra_counts.get(name, 0),
+                name == upload_phase,
             )
             for name, *numbers in phases
         ]

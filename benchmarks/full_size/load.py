@@ -48,6 +48,7 @@ class LoadWorker:
         self._plan = plan = run.plan
         self._cluster_config = run.cluster.read_config()
         self._environment = MemberEnvironment(plan, plan.create_model(), run.path)
+        self._environment.skips_downloads = plan.phases[0].skips_downloads
         self._log = self._environment.log
         schema = self._cluster_config.plan.model_schema
         self._downloader = None if plan.is_rehearsal else StandInDownloader(schema)
@@ -68,6 +69,7 @@ class LoadWorker:
 
     async def apply_phase(self, phase: Phase) -> None:
         self._clock.set_cycle_seconds(self._plan.compute_cycle_seconds(phase.load_fraction))
+        self._environment.skips_downloads = phase.skips_downloads
 
     async def take_log(self) -> LoadLog:
         """Return the entries since the previous call."""

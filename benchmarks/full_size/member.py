@@ -81,6 +81,7 @@ class MemberEnvironment:
     model: StandInModel
     directory: Path
     log: LoadLog = dataclasses.field(default_factory=LoadLog)
+    skips_downloads: bool = False
 
 
 class Member:
@@ -93,7 +94,7 @@ class Member:
         self.has_vanished = self.has_failed = False
         self.has_left_slot = asyncio.Event()  # It has no full task left, or has ended.
         self._plan, self._model, self._load_log = environment.plan, environment.model, environment.log
-        self._credentials = credentials
+        self._environment, self._credentials = environment, credentials
         self._directory = Path(tempfile.mkdtemp(dir=environment.directory))
         self._log = CrowdLog(corpus)
         self._link: MemberLink | None = None
@@ -165,7 +166,8 @@ class Member:
             """Each task stands for that of another member, whose previous download is one round old."""
             start_time, node = time.time(), self._get_gateway_node()
             is_first = not (self._task_count or self.has_anchor)
-            if self.has_model and not self._task_count:
+            is_skipped = self._environment.skips_downloads or (self.has_model and not self._task_count)
+            if self._downloader and is_skipped:
                 return self._downloader.create_model(version)
             if self._downloader:
                 model = await self._downloader.fetch_version(router, version, is_first)

@@ -42,6 +42,7 @@ class Phase(msgspec.Struct, frozen=True):
     has_vanishing_members: bool = False
     joining_record_count: int = 0
     extra_trainer_count: int = 0  # Stand-ins that add to the load until its end.
+    skips_downloads: bool = False  # The stand-ins only upload, so that a round ends sooner.
 
 
 class Plan(msgspec.Struct, frozen=True, kw_only=True):

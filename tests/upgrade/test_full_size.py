@@ -100,7 +100,7 @@ def expire_passive_session(result):
 @pytest.mark.timeout(700)
 def test_every_answer_is_right_and_measured_with_stand_in_members(tmp_path):
     options = "--members=200 --production-trainers=2 --parameters=3000000 --join-interval-seconds=0"
-    options += " --join paced 20000 --vanish peak --surge peak 4 --preload=300000"
+    options += " --join paced 20000 --vanish peak --surge peak 4 --preload=300000 --skip-downloads paced"
     path = run_locally(tmp_path, options, "--phase=paced:4:0.01", "--phase=peak:8:0.02")
 
     phases = list_phases(results := [read_result(path)])
