@@ -148,6 +148,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [Writing a round's state once](round-state.md)
 - [Slices with owners, and early folds](slice-owners.md)
 - [What an update costs a store](store-request-costs.md)
+- [What a downloaded byte costs a store](send-cost.md)
 - [Sending each byte of the model once](send-each-byte-once.md)
 - [How much disk a store reserves for the next version](disk-reserve.md)
 - [The logged outer step](outer-step.md)
