@@ -34,7 +34,7 @@ It ran on four cores of a busy virtual machine, with the thread's CPU time count
 | **CPU-ms per second** | 1,217, 1,174 | **1,051** |
 | Registries; gateways; stores; aggregators | 586; 292; 188; 78 in the second | 568; 224; 183; 70 |
 | Supervisors and key services | 32, 30 | 6 |
-| Wake-ups per second | 2,613, 2,634 | 2,150 |
+| Wake-ups per second | 2,614, 2,634 | 2,150 |
 
 The last run also has other changes of that day, and windows of 10 s vary by 10%, so the registries' and stores' gains are not resolved. Separate machines have not run this yet.
 
@@ -68,7 +68,7 @@ A poll already returned at once on an expiry or a change of leader. Its other jo
 - One silent server is pinged when a call to it is late, or when another process takes over one of its groups. A gateway that sends it nothing suspects its store about a second later than before, by calculation.
 - A claim that is newly watched, an idle member or a surplus ends the long wait at the time at which a short poll would have ended. So a cluster in which every gateway has an idle member still polls as before, and each expiry still ends all polls.
 
-With the rule forced on for every size, 40 random seeds and 73 tests of gray failures, routes and partitions passed. One further test failed, because the metric of retransmissions had fewer segments to count.
+With the rule forced on for every size, 40 random seeds and 73 tests of gray failures, routes and partitions passed. One further test failed, probably because the metric of retransmissions had fewer segments to count.
 Nine servers under load then made 117 polls a second instead of 162, for no CPU time that one run resolves. So clusters of up to 32 registry processes keep the earlier detection.
 
 **Each store also worked on every other store's blobs.** It ranked all stores for each new blob, even if three receipts had settled its placement, and each second it walked all logged updates and model blobs.
