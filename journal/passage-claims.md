@@ -88,6 +88,13 @@ That left 2,100 requests, against 373 for records, and the job took 23.2 virtual
 On a real cluster the servers' cost is now 1.25 times that of records with 6 shards, and 1.6 to 1.7 times with 48 ([figures](../docs/performance/tagging.md#a-run-of-passages)).
 What remains is one grant and one acceptance per shard and task. Leaders only on the lowest eighth of the shards would save perhaps a fifth of the requests, but leave a quarter of the documents of ten passages without one. That was not built.
 
+## Model quality
+
+The first comparison on distilgpt2 trained each corpus to its end, in batches of four rows: 63,865 tokens as records and 59,198 as passages, with held-out losses of 3.638 and 3.642. The benchmark now stops each run at 50,000 tokens.
+On pythia-14m, with three editions and still four rows per batch, passages then ended *worse* in all three seeds: 4.72, 4.84 and 4.80 against 4.55, 4.74 and 4.62. The learning rate of 1e-4 harms that model, which started at 4.29, 4.40 and 4.43.
+Each further edition leaves its heading as a row of a few tokens, so equal tokens were probably about twice the steps; they were not counted.
+With packed rows, equal tokens are equal steps, and on distilgpt2 passages ended lower than records in every run ([figures](../docs/performance/tagging.md#a-run-of-passages)). The model and the packing were changed together, so neither's share is known.
+
 ## What remains
 
 - **Declined boilerplate.** A declined segment's tags go to their next occurrence, one at a time. Records skip rows that are identical to a declined one; segments would need the same comparison.
