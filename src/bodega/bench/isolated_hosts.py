@@ -4,12 +4,16 @@ import contextlib
 import ctypes
 import os
 import shutil
+import signal
 import subprocess
+import threading
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
 
+from bodega.bench.delay_lines import open_tap_device, run_delay_line
 from bodega.cluster import launcher
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.planning.machines import Machine
@@ -26,6 +30,8 @@ _CGROUP_ROOT = Path("/sys/fs/cgroup")
 _DISK_BYTES = 64 * 2**30  # Sparse.
 _CPU_PERIOD_MICROSECONDS = 100_000
 _LINK_QUEUE = ("burst", "128kb", "latency", "50ms")
+# One way, between a zone and the hub. The round trips between the zones then take 30, 55 and 80 ms.
+_ZONE_DELAY_SECONDS = (0.00125, 0.01375, 0.02625)
 
 
 def check_requirements() -> None:
@@ -57,6 +63,8 @@ class IsolatedHosts:
         self._prefix = f"{name_prefix}-{os.getpid()}"
         self._cleanup = cleanup
         self._devices: dict[str, str] = {}  # The major and minor number of each node's disk.
+        self._bridges: dict[str, str] = {}  # By node. Each zone has one, in the hub's namespace.
+        self._pids: dict[tuple[str, ProcessRole], list[int]] = {}  # By node and role.
         self._is_cgroup_v2 = path_exists(_CGROUP_ROOT / "cgroup.controllers")
         self._create_namespace(_HUB)
         self._run_in(_HUB, "ip", "link", "add", "bridge0", "up", "type", "bridge")
@@ -64,9 +72,12 @@ class IsolatedHosts:
         cleanup.enter_context(self._enter_namespace(_HUB))
 
     def assign_hosts(self, machines: list[Machine]) -> list[Machine]:
-        for machine in machines:
-            if ProcessRole.STORE in machine.roles:
-                self._create_host(machine.name)
+        servers = [machine for machine in machines if ProcessRole.STORE in machine.roles]
+        for index, zone in enumerate(sorted({machine.zone for machine in servers})):
+            bridge = self._create_zone(index)
+            for machine in servers:
+                if machine.zone == zone:
+                    self._create_host(machine.name, bridge)
         return [msgspec.structs.replace(m, host=self.addresses.get(m.name, _HUB_ADDRESS)) for m in machines]
 
     @contextlib.contextmanager
@@ -95,13 +106,15 @@ class IsolatedHosts:
                 return process.spawn(cpus=cpus)
             with self._enter_namespace(node):
                 pid = process.spawn(cpus=cpus)
+            self._pids.setdefault((node, processes[process.name].role), []).append(pid)
             for controller in ("blkio", "cpu"):
                 (self._get_cgroup(node, controller) / "cgroup.procs").write_text(str(pid))
             return pid
 
+        processes = cluster.read_topology().processes
         return await launcher.launch_processes(
             cluster,
-            cluster.read_topology().processes.values(),
+            processes.values(),
             lambda names: launcher.wait_until_serving(cluster, process_names=names),
             spawn_process,
         )
@@ -136,6 +149,31 @@ class IsolatedHosts:
             path.write_text("max" if self._is_cgroup_v2 else "-1")
 
     @contextlib.contextmanager
+    def pause_repeatedly(
+        self, node: str, role: ProcessRole | None, pause_seconds: float, run_seconds: float
+    ) -> Iterator[None]:
+        """Stop and continue the processes of `node` that have `role`, or all of them."""
+        pids = [
+            p for key, pids in self._pids.items() if key[0] == node and role in (None, key[1]) for p in pids
+        ]
+        has_ended = threading.Event()
+
+        def send_signals() -> None:
+            while not has_ended.is_set():
+                for number, seconds in ((signal.SIGSTOP, pause_seconds), (signal.SIGCONT, run_seconds)):
+                    for pid in pids:
+                        os.kill(pid, number)
+                    time.sleep(seconds)
+
+        thread = threading.Thread(target=send_signals)
+        thread.start()
+        try:
+            yield
+        finally:
+            has_ended.set()
+            thread.join()
+
+    @contextlib.contextmanager
     def limit_link(self, node: str, bits_per_second: int) -> Iterator[None]:
         """Limit each direction."""
         with contextlib.ExitStack() as limits:
@@ -147,10 +185,22 @@ class IsolatedHosts:
                 limits.callback(self._run_in, namespace, "tc", "qdisc", "del", *root)
             yield
 
-    @contextlib.contextmanager
-    def drop_packets(self, node: str, percent: int, peer: str | None = None) -> Iterator[None]:
+    def drop_packets(
+        self, node: str, percent: int, peer: str | None = None
+    ) -> contextlib.AbstractContextManager[None]:
         """Drop packets that reach `node` from `peer`, or from anywhere."""
-        source = f"ip saddr {self.addresses[peer]}" if peer else "iif eth0"
+        return self._drop_input(node, f"ip saddr {self.addresses[peer]}" if peer else "iif eth0", percent)
+
+    @contextlib.contextmanager
+    def drop_sent_packets(self, node: str, percent: int) -> Iterator[None]:
+        """The receivers drop them, because TCP would repeat a packet that its own host drops at once."""
+        with contextlib.ExitStack() as rules:
+            for receiver in {_HUB, *self.addresses} - {node}:
+                rules.enter_context(self._drop_input(receiver, f"ip saddr {self.addresses[node]}", percent))
+            yield
+
+    @contextlib.contextmanager
+    def _drop_input(self, node: str, source: str, percent: int) -> Iterator[None]:
         self._run_in(
             node,
             "nft",
@@ -168,13 +218,26 @@ class IsolatedHosts:
         try:
             yield
         finally:
-            self._run_in(_HUB, "ip", "link", "set", node, "master", "bridge0")
+            self._run_in(_HUB, "ip", "link", "set", node, "master", self._bridges[node])
 
-    def _create_host(self, node: str) -> None:
+    def _create_zone(self, index: int) -> str:
+        """Return the zone's bridge, which a delay line joins to that of the hub."""
+        bridge, descriptors = f"bridge{index + 1}", []
+        self._run_in(_HUB, "ip", "link", "add", bridge, "up", "type", "bridge")
+        for device, master in ((f"zone{index}", bridge), (f"hub{index}", "bridge0")):
+            descriptors.append(open_tap_device(device))
+            self._cleanup.callback(os.close, descriptors[-1])
+            self._run_in(_HUB, "ip", "link", "set", device, "up", "master", master, "txqueuelen", 10_000)
+        delay_seconds = _ZONE_DELAY_SECONDS[index % len(_ZONE_DELAY_SECONDS)]
+        self._cleanup.enter_context(run_delay_line((descriptors[0], descriptors[1]), delay_seconds))
+        return bridge
+
+    def _create_host(self, node: str, bridge: str) -> None:
+        self._bridges[node] = bridge
         self.addresses[node] = address = f"{_SUBNET}.{len(self.addresses) + 1}"
         self._create_namespace(node)
         peer = ("peer", "name", "eth0", "netns", self._get_name(node))
-        self._run_in(_HUB, "ip", "link", "add", node, "up", "master", "bridge0", "type", "veth", *peer)
+        self._run_in(_HUB, "ip", "link", "add", node, "up", "master", bridge, "type", "veth", *peer)
         self._run_in(node, "ip", "address", "add", f"{address}/24", "dev", "eth0")
         self._run_in(node, "ip", "link", "set", "eth0", "up")
         for cgroup in {self._get_cgroup(node, controller) for controller in ("blkio", "cpu")}:

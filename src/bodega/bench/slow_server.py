@@ -27,14 +27,17 @@ from bodega.bench.workers import start_workers
 from bodega.cluster.health.status import iter_observations, poll_cluster
 from bodega.node.status_poll import StatusPoll
 from bodega.protocol.errors import BodegaError, InputError
-from bodega.protocol.topology import LEDGER_GROUP
+from bodega.protocol.topology import LEDGER_GROUP, ProcessRole
 from bodega.runtime.tasks import cancel_tasks
 
 logger = logging.getLogger(__name__)
 
-SLOWDOWNS = ("disk", "iops", "link", "loss", "link-loss", "cpu", "outage")
+SLOWDOWNS = (
+    *("disk", "iops", "link", "narrow-link", "loss", "sent-loss", "link-loss", "heavy-loss"),
+    *("cpu", "pauses", "gateway", "outage"),
+)
 VICTIMS = ("leader", "aggregator", "follower")
-PATTERNS = ("steady", "flapping", "site-lost")
+PATTERNS = ("steady", "flapping", "site-lost", "second")
 _DEFAULT_CASES = (
     *(f"{slowdown}:{victim}" for slowdown in SLOWDOWNS for victim in VICTIMS[:2]),
     *(f"{slowdown}:leader:{pattern}" for slowdown in ("disk", "link") for pattern in PATTERNS[1:]),
@@ -47,7 +50,9 @@ _TASK_RECORD_COUNT = 100
 _DISK_BYTES_PER_SECOND = 30 * 2**20
 _DISK_OPERATIONS_PER_SECOND = 200
 _LINK_BITS_PER_SECOND = 200_000_000
-_LOSS_PERCENT = 5
+_NARROW_LINK_BITS_PER_SECOND = 1_000_000
+_LOSS_PERCENT, _HEAVY_LOSS_PERCENT = 5, 20
+_PAUSE_AND_RUN_SECONDS = (0.4, 0.1)
 _CORE_COUNT = 0.1
 _FLAP_SECONDS = 20.0
 _SETTLE_SECONDS = 10.0
@@ -85,6 +90,7 @@ class CaseResult(NamedTuple):
     node: str
     baseline: Phase
     phase: Phase
+    first_node: str = ""  # With the pattern "second", the one that was slow during `baseline` too.
 
 
 async def run_slow_server(options: BenchOptions) -> dict[str, object]:
@@ -157,15 +163,20 @@ class _CaseRunner:
         healthy_phase = await self._measure_phase()
         for case in cases:
             node, baseline = self._choose_victim(case, await self._wait_for_recovery()), healthy_phase
+            first_node = ""
             logger.info("measuring %s on %s", ":".join(case), node)
             with contextlib.ExitStack() as outage:
                 if case.pattern == "site-lost":
                     for lost_node in self._list_remote_site(node):
                         outage.enter_context(self._hosts.disconnect_host(lost_node))
+                elif case.pattern == "second":
+                    first_node = self._find_neighbour(node)
+                    outage.enter_context(self._slow_down(case.slowdown, first_node))
+                if case.pattern in ("site-lost", "second"):
                     await asyncio.sleep(_SETTLE_SECONDS)
                     baseline = await self._measure_phase()
                 async with self._run_fault(case, node):
-                    results[case] = CaseResult(node, baseline, await self._measure_phase())
+                    results[case] = CaseResult(node, baseline, await self._measure_phase(), first_node)
         return results
 
     def _choose_victim(self, case: Case, poll: StatusPoll) -> str:
@@ -177,6 +188,10 @@ class _CaseRunner:
         )
         other_nodes = [node for node in self._hosts.addresses if node not in (leader_node, aggregator_node)]
         return (leader_node, aggregator_node, other_nodes[-1])[VICTIMS.index(case.victim)]
+
+    def _find_neighbour(self, node: str) -> str:
+        zones, others = self._topology.node_zones, [other for other in self._hosts.addresses if other != node]
+        return min(others, key=lambda other: zones[other] != zones[node])
 
     def _list_remote_site(self, node: str) -> list[str]:
         zones = self._topology.node_zones
@@ -203,6 +218,11 @@ class _CaseRunner:
             "disk": hosts.limit_disk(node, "bps", round(self._scale * _DISK_BYTES_PER_SECOND)),
             "iops": hosts.limit_disk(node, "iops", _DISK_OPERATIONS_PER_SECOND),
             "link": hosts.limit_link(node, round(self._scale * _LINK_BITS_PER_SECOND)),
+            "narrow-link": hosts.limit_link(node, _NARROW_LINK_BITS_PER_SECOND),
+            "sent-loss": hosts.drop_sent_packets(node, _LOSS_PERCENT),
+            "heavy-loss": hosts.drop_packets(node, _HEAVY_LOSS_PERCENT),
+            "pauses": hosts.pause_repeatedly(node, None, *_PAUSE_AND_RUN_SECONDS),
+            "gateway": hosts.pause_repeatedly(node, ProcessRole.GATEWAY, *_PAUSE_AND_RUN_SECONDS),
             "loss": hosts.drop_packets(node, _LOSS_PERCENT),
             "link-loss": hosts.drop_packets(node, _LOSS_PERCENT, peer),
             "cpu": hosts.limit_cpu(node, _CORE_COUNT),
@@ -276,7 +296,7 @@ def _describe_phase(phase: Phase, logs: list[ModelLog]) -> dict[str, float]:
 
 def _describe_case(result: CaseResult, logs: list[ModelLog]) -> dict[str, float]:
     """`status_delay_seconds` is the phase's length if `status` never named the node."""
-    node, baseline, phase = result
+    node, baseline, phase, first_node = result
     healthy, slow = _describe_phase(baseline, logs), _describe_phase(phase, logs)
     if not healthy["updates_per_second"]:
         raise BodegaError("no update was accepted without the slowdown; raise --duration or --records")
@@ -293,6 +313,6 @@ def _describe_case(result: CaseResult, logs: list[ModelLog]) -> dict[str, float]
         "avoidance_delay_seconds": round(phase.avoided_times.get(node, phase.end_time) - phase.start_time, 1),
         "status_delay_seconds": round(named_time - phase.start_time, 1),
         "status_named_fraction": round(sum(is_named) / max(1, len(is_named)), 2),
-        "blamed_healthy_count": len(blamed_nodes),
+        "blamed_healthy_count": len(blamed_nodes - {first_node}),
         **slow,
     }
