@@ -57,7 +57,7 @@ def test_a_slow_node_is_named_unless_all_are_as_slow(describe_problems):
     assert describe_problems() == []
     slow_disk, packet_loss = {"disk_sync_seconds": 0.45}, {"tcp_retransmitted_fraction": 0.2}
     assert describe_problems({"server-3": packet_loss}) == []  # Its own check finds only congestion.
-    packet_loss["has_packet_loss"] = 1.0
+    packet_loss["defect_count"] = 1.0  # As release 0.6.0 reports it.
     assert describe_problems({"server-2": slow_disk, "server-3": packet_loss}) == [
         "server-2 has a slow disk: a sync takes 0.45 s.",
         "server-3 loses packets: it retransmits 20% of its TCP segments.",
@@ -92,7 +92,7 @@ def test_retransmissions_are_no_reason_to_remove_a_server(create_cluster):
     cluster = create_cluster(shard_count=1)
     topology = cluster.read_topology()
     poll = build_poll(
-        topology, node_metrics={"server-2": {"tcp_retransmitted_fraction": 0.16, "has_packet_loss": 1.0}}
+        topology, node_metrics={"server-2": {"tcp_retransmitted_fraction": 0.16, "defect_count": 1.0}}
     )
     problems = Diagnosis(cluster, topology, poll, topology.processes).list_problems(None, None)
     [action] = [problem.action for problem in problems if "retransmits" in problem.description]
@@ -284,5 +284,20 @@ def test_advice_for_a_refused_certificate_suits_the_operators_file(
 def test_a_node_that_fails_its_trials_is_named_with_both_rates(describe_problems):
     metrics = {"slow_disk_bytes_per_second": 30 * 2**20, "reference_disk_bytes_per_second": 410 * 2**20}
     assert describe_problems({"server-2": metrics}) == [
-        "server-2 is slow: it writes to its disk at 30.0 MiB/s, and a peer 410.0 MiB/s in the same test."
+        "server-2 is slow: it writes to its disk at 30.0 MiB/s, and its peers 410.0 MiB/s in the same test."
+    ]
+
+
+@pytest.mark.parametrize(
+    ("name", "values", "expected_text"),
+    [
+        ("cpu_core_count", (0.1, 3.9), "gets 0.10 cores, and its peers 3.90 cores"),
+        ("inbound_link_bytes_per_second", (2**20, 2**27), "receives 1.0 MiB/s, and its peers 128.0 MiB/s"),
+        ("delay_seconds", (0.066, 0.0), "delays the average request by 66 ms, and its peers 0 ms"),
+    ],
+)
+def test_each_resource_is_described_in_its_unit(describe_problems, name, values, expected_text):
+    metrics = dict(zip((f"slow_{name}", f"reference_{name}"), values, strict=True))
+    assert describe_problems({"server-2": metrics}) == [
+        f"server-2 is slow: it {expected_text} in the same test."
     ]

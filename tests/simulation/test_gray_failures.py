@@ -9,7 +9,6 @@ import pytest
 
 from bodega.client.fake_trainer import compute_fake_delta
 from bodega.client.session import Session
-from bodega.node.self_check import describe_packet_loss
 from bodega.protocol.errors import OutcomeUnknownError
 from bodega.protocol.health_messages import Ping
 from bodega.protocol.ledger_messages import GetModelVersion
@@ -215,37 +214,6 @@ def test_load_on_all_servers_and_a_slow_member_link_make_nobody_suspect(seed):
             cluster.clear_faults()
 
     check_scenario(scenario, seed)
-
-
-def test_packet_loss_is_reported_only_if_most_answering_nodes_have_it():
-    resent = collections.Counter(a=20, b=20, silent=50)
-    assert "40 of 300" in describe_packet_loss(resent, dict.fromkeys("abc", 100))
-    assert describe_packet_loss(resent, dict.fromkeys("abcd", 100)) is None
-    assert describe_packet_loss(resent, {"a": 100}) is None
-    assert describe_packet_loss(resent, dict.fromkeys("ab", 1000)) is None
-
-
-@pytest.mark.parametrize(("registry_byte_count", "is_defect"), [(2_000_000, False), (2_000, True)])
-def test_packet_loss_at_a_high_sending_rate_is_no_defect(monkeypatch, registry_byte_count, is_defect):
-    async def scenario(cluster):
-        server, sample_numbers = cluster.find_leader(LEDGER_GROUP), itertools.count()
-        store, gateway = (cluster.servers[f"{server.peer.name}-{role}"] for role in ("store", "gateway"))
-        byte_counts = {store.endpoint: 0, gateway.endpoint: 2_000_000}
-
-        def read_segment_counts(transports):
-            if not any(transport.endpoint.peer.name == server.peer.name for transport in transports):
-                return {}
-            number = next(sample_numbers)
-            byte_count = byte_counts.get(next(iter(transports)).endpoint, registry_byte_count)
-            return dict.fromkeys(transports, (60 * number, 400 * number, byte_count * number))
-
-        monkeypatch.setattr("bodega.node.self_check.read_segment_counts", read_segment_counts)
-        await asyncio.sleep(5)
-        assert (cluster.find_leader(LEDGER_GROUP) is not server) == is_defect
-        assert bool((await cluster.router.call_process(gateway.name, Ping())).defects) == is_defect
-        assert not (await cluster.router.call_process(store.name, Ping())).defects
-
-    check_scenario(scenario)
 
 
 def test_retransmission_metric_returns_to_zero_after_its_window():

@@ -71,7 +71,7 @@ async def run_at_store(cluster, node, function):
 
 async def start_trial(cluster, node):
     store = f"{node}-store"
-    await run_at_store(cluster, "server-2", lambda router: router.call_process(store, ReportLag(store)))
+    await run_at_store(cluster, "server-2", lambda router: router.call_process(store, ReportLag()))
 
 
 async def write_slice(cluster, node, byte_count=MEBIBYTE + 1, origin=None):
@@ -306,7 +306,6 @@ def test_trial_goes_on_when_the_slow_link_delays_pings_beyond_their_timeout():
     check_scenario(scenario, SHAPE)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K883: a trial fits between two pauses")
 def test_server_that_is_paused_most_of_the_time_is_avoided():
     async def scenario(cluster, _):
         async with run_transfers(cluster):
@@ -314,11 +313,9 @@ def test_server_that_is_paused_most_of_the_time_is_avoided():
                 for server in cluster.get_node_servers(VICTIM):
                     server.set_paused(is_paused)
                 await asyncio.sleep(seconds)
-            defective_nodes.extend(list_defective_nodes(cluster))
+            assert list_defective_nodes(cluster) == [VICTIM]
 
-    defective_nodes = []
     check_scenario(scenario, SHAPE)
-    assert defective_nodes == [VICTIM]
 
 
 def test_short_hold_of_one_store_does_not_end_the_long_one_of_another():

@@ -25,6 +25,7 @@ from bodega.bench.options import BenchOptions
 from bodega.bench.testbed import Testbed, start_testbed
 from bodega.bench.workers import start_workers
 from bodega.cluster.health.status import iter_observations, poll_cluster
+from bodega.node.slow_node import RELAPSE_SECONDS
 from bodega.node.status_poll import StatusPoll
 from bodega.protocol.errors import BodegaError, InputError
 from bodega.protocol.topology import LEDGER_GROUP, ProcessRole
@@ -164,6 +165,8 @@ class _CaseRunner:
         for case in cases:
             node, baseline = self._choose_victim(case, await self._wait_for_recovery()), healthy_phase
             first_node = ""
+            if any(node in result.phase.avoided_times for result in [*results.values()][-1:]):
+                await asyncio.sleep(RELAPSE_SECONDS)  # Otherwise the last verdict would influence this one.
             logger.info("measuring %s on %s", ":".join(case), node)
             with contextlib.ExitStack() as outage:
                 if case.pattern == "site-lost":

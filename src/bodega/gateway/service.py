@@ -18,7 +18,7 @@ from bodega.protocol.access.enrollment_messages import (
 )
 from bodega.protocol.errors import RequestRefusedError, UnreachableError
 from bodega.protocol.gateway_messages import WatchRecords
-from bodega.protocol.health_messages import AvoidNode, GetRelayedByteCount, Ping
+from bodega.protocol.health_messages import AvoidNode, GetCpuSeconds, GetRelayedByteCount, Ping, ReportLag
 from bodega.protocol.identity import Peer
 from bodega.protocol.process_messages import (
     GetNodeSettings,
@@ -49,6 +49,8 @@ class GatewayService:
             *self.get_handlers(),
             ApplyRevocationIds,
             AvoidNode,
+            GetCpuSeconds,
+            ReportLag,
             GetTopology,
             OfferTopology,
             GetProcessStatus,

@@ -1,15 +1,18 @@
-"""A server process's part in finding slow nodes, about which store/slow_node.py decides."""
+"""A server process's part in finding slow nodes, about which slow_node.py decides."""
 
 import asyncio
 import math
 
+from bodega.protocol.errors import AccessDeniedError
 from bodega.protocol.health_messages import AvoidNode, Defect, ReportLag
 from bodega.protocol.identity import Peer
 from bodega.protocol.topology import ProcessRole
 from bodega.protocol.versions import CLUSTER_VERSION_6
 from bodega.transport.service import ServiceContext
 
-_MIN_REPORT_INTERVAL_SECONDS = 0.5  # To one store.
+_MIN_REPORT_INTERVAL_SECONDS = 0.5  # To one node.
+# The first of these that a node has runs its trials. Key services have none.
+_TESTER_ROLES = (ProcessRole.STORE, ProcessRole.REGISTRY, ProcessRole.GATEWAY, ProcessRole.AGGREGATOR)
 _DEFECT_SOURCE = "trial"
 
 
@@ -17,29 +20,33 @@ class LagReporter:
     def __init__(self, context: ServiceContext) -> None:
         self._context = context
         self._router = context.router
-        self._report_times: dict[str, float] = {}  # By store.
+        self._report_times: dict[str, float] = {}  # By node.
         self._defect_end_time = -math.inf
         self._defect_timer: asyncio.TimerHandle | None = None
 
-    def report_lag(self, peer: str) -> None:
-        """One store runs the trials for its whole node: of `peer` if that is a store, or else of itself."""
-        topology, now = self._router.topology, asyncio.get_running_loop().time()
+    def report_lag(self, process_name: str | None = None) -> None:
+        """Start a trial of the node of `process_name`, or of this one."""
+        processes, now = self._router.topology.processes, asyncio.get_running_loop().time()
+        process = processes.get(process_name or self._context.process_name)
         if (
-            self._context.cluster_version < CLUSTER_VERSION_6
-            or (process := topology.processes.get(peer)) is None
+            process is None
+            or self._context.cluster_version < CLUSTER_VERSION_6
+            or now < self._report_times.get(process.node, -math.inf) + _MIN_REPORT_INTERVAL_SECONDS
         ):
             return
-        for store in self._router.health.rank_peers(topology.node_stores.get(process.node, ()))[:1]:
-            if now >= self._report_times.get(store, -math.inf) + _MIN_REPORT_INTERVAL_SECONDS:
-                self._report_times[store] = now
-                request = ReportLag(peer if process.role == ProcessRole.STORE else store)
-                self._router.send_unawaited_call(store, request)
+        self._report_times[process.node] = now
+        testers = [p for p in processes.values() if p.node == process.node and p.role in _TESTER_ROLES]
+        if testers:
+            tester = min(testers, key=lambda p: (_TESTER_ROLES.index(p.role), p.name))
+            self._router.send_unawaited_call(tester.name, ReportLag())
 
-    async def avoid_node(self, _peer: Peer, request: AvoidNode) -> None:
-        """The defect expires by itself, so it does not outlast a store that crashes.
+    async def avoid_node(self, peer: Peer, request: AvoidNode) -> None:
+        """The defect expires by itself, so it does not outlast a tester that crashes.
 
-        Several stores of the node may ask, and the latest expiry counts.
+        The latest expiry counts.
         """
+        if peer.name != self._context.config.name:
+            raise AccessDeniedError(f"{peer.name} cannot report a defect of {self._context.config.name}")
         loop, report_defect = asyncio.get_running_loop(), self._router.health.report_defect
         if (end_time := loop.time() + request.seconds) <= self._defect_end_time:
             return

@@ -1,30 +1,24 @@
-"""Finds the gray failures of a server process: a slow disk, and a link that loses packets.
+"""Finds the faults of a disk that cannot wait for a trial (slow_node.py): syncs and reads that hang.
 
 Such a process still answers pings, and its callers cannot tell its latency from that of overload. The process
-itself can: neither the duration of a sync nor TCP's count of retransmissions includes time in a queue of
-requests. It reports a defect to all its peers, which then move uploads, leaderships and members elsewhere.
+itself can, because the duration of a sync includes no time in a queue of requests. It reports a defect to all
+its peers, which then move uploads, leaderships and members elsewhere.
 """
 
 import asyncio
 import collections
-import contextlib
 import errno
 import logging
 import math
-import socket
 import statistics
-import struct
-from collections.abc import Callable, Iterable
-from typing import TypeAlias
+from collections.abc import Callable
 
 from bodega.protocol.health_messages import Defect, GetSyncSeconds
-from bodega.protocol.identity import Peer, Role
+from bodega.protocol.identity import Peer
 from bodega.protocol.topology import ProcessRole
 from bodega.runtime.batch_interval import BATCH_INTERVAL_SECONDS, compute_batch_delay
-from bodega.runtime.network import TCP_INFO
 from bodega.runtime.tasks import cancel_futures
-from bodega.transport.framing import FramedConnection
-from bodega.transport.health import CHECK_INTERVAL_SECONDS, HealthTable
+from bodega.transport.health import HealthTable
 from bodega.transport.server import RpcServer
 from bodega.transport.service import ServiceContext
 
@@ -42,21 +36,8 @@ _SLOW_DISK_SECONDS = 1.0  # How long every sync must be slow. One slow sync is n
 _HUNG_READ_PROBE_COUNT = 6  # Consecutive fast syncs during which reads are pending and none completes.
 _COMPARED_STORE_COUNT = 4
 _SYNC_SAMPLE_COUNT = 3
-_LOSS_WINDOW_INTERVALS = 3
 _METRIC_WINDOW_INTERVALS = 24
-_LOSS_FRACTION = 0.08
-_MIN_RESENT_COUNT = 6
-# Random loss soon slows most registries below this rate. A faster sender probably causes its own loss.
-_CONGESTION_BYTES_PER_SECOND = 4 * 2**20
-_MIN_SEGMENT_COUNT = 50  # Fewer give no meaningful metric.
-_MAX_SAMPLED_CONNECTIONS = 32
-# Their thousands of incoming connections are members', and take milliseconds to search.
-_MEMBER_FACING_ROLES = (ProcessRole.GATEWAY, ProcessRole.KEY_SERVICE)
-_SERVER_ROLES = frozenset({Role.NODE, Role.GATEWAY})
 _HOLD_RANGE_SECONDS = (20.0, 600.0)
-
-# Segments retransmitted after a loss; segments sent, those included; bytes acknowledged.
-_SegmentCounts: TypeAlias = tuple[int, ...]
 
 
 class DefectLatch:
@@ -102,11 +83,6 @@ class SelfCheck:
         self._probe_start_time = math.inf  # Of the running probe.
         self._lacks_descriptors = False  # In the last probe.
 
-    async def run(self) -> None:
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._watch_disk())
-            tasks.create_task(self._watch_links())
-
     async def get_sync_seconds(self, peer: Peer, request: GetSyncSeconds) -> float:
         return max(*self._sync_samples, self._loop.time() - self._probe_start_time)
 
@@ -115,7 +91,7 @@ class SelfCheck:
         delay_seconds = compute_batch_delay(self._context.runtime.get_unix_time())
         await asyncio.sleep(delay_seconds + (interval_count - 1) * BATCH_INTERVAL_SECONDS)
 
-    async def _watch_disk(self) -> None:
+    async def run(self) -> None:
         latch = DefectLatch(self._router.health, Defect.SLOW_DISK)
         slow_seconds = 0.0  # The sum of the consecutive slow syncs.
         disk = self._context.runtime.disk
@@ -222,91 +198,3 @@ class SelfCheck:
         finally:
             cancel_futures(calls)
         return bool(samples) and sync_seconds > _SLOW_SYNC_FACTOR * statistics.median_high(samples)
-
-    async def _watch_links(self) -> None:
-        latch = DefectLatch(self._router.health, Defect.PACKET_LOSS)
-        # A store sends too little to recognize the congestion that its node's registries cause. Their
-        # reports apply to it too.
-        may_report = self._process.role != ProcessRole.STORE or not any(
-            process.node == self._process.node and process.role == ProcessRole.REGISTRY
-            for process in self._router.topology.processes.values()
-        )
-        totals: dict[asyncio.Transport, _SegmentCounts] = {}
-        # For each interval: the increase of each field of _SegmentCounts, by the peer's node.
-        samples: collections.deque[tuple[collections.Counter[str], ...]]
-        samples = collections.deque(maxlen=_METRIC_WINDOW_INTERVALS)
-        while True:
-            await self._wait_for_interval()
-            nodes = self._list_server_transports()
-            previous_totals, totals = totals, read_segment_counts(nodes)
-            samples.append((collections.Counter(), collections.Counter(), collections.Counter()))
-            for transport, counts in totals.items():
-                for field, previous_count in enumerate(previous_totals.get(transport, counts)):
-                    samples[-1][field][nodes[transport]] += (
-                        counts[field] - previous_count + 2**31
-                    ) % 2**32 - 2**31
-            resent_counts = [sum(resent[node] for resent, *_ in samples) for node in set(nodes.values())]
-            resent_count = max(0, sum(resent_counts))
-            sent_count = sum(sent.total() for _, sent, _ in samples) if resent_count else 0
-            # The peers of a node that drops incoming packets retransmit too, but only to that node.
-            own_count = max(0, resent_count - max(resent_counts)) if resent_counts[1:] else resent_count
-            self.metrics["tcp_retransmitted_fraction"] = own_count / max(sent_count, _MIN_SEGMENT_COUNT)
-            evidence = None
-            is_node_reported = self._router.health.is_reported(self._process.name)
-            max_byte_rate = math.inf if is_node_reported else _CONGESTION_BYTES_PER_SECOND
-            # Congestion loses packets in bursts or at a high rate. Moving the load would only move the loss.
-            if resent_count >= _MIN_RESENT_COUNT and all(
-                resent.total() >= _LOSS_FRACTION * sent.total()
-                and byte_counts.total() < max_byte_rate * BATCH_INTERVAL_SECONDS
-                for resent, sent, byte_counts in list(samples)[-_LOSS_WINDOW_INTERVALS:]
-            ):
-                window = zip(*list(samples)[-_LOSS_WINDOW_INTERVALS:], strict=True)
-                resent, sent, _ = (sum(counts, collections.Counter[str]()) for counts in window)
-                evidence = describe_packet_loss(
-                    resent, {node: sent[node] for node in nodes.values() if sent[node]}
-                )
-            latch.record_sample(self._loop.time(), evidence if may_report else None)
-            self.metrics["has_packet_loss"] = float(latch.is_present)
-
-    def _list_server_transports(self) -> dict[asyncio.Transport, str]:
-        """Return the connections to other nodes, with each node's name.
-
-        The machine's own counters would not do: local traffic dilutes them, and members' links raise them.
-        Silent nodes are left out, because a partition also causes retransmissions.
-        """
-        links: list[tuple[FramedConnection, str]]
-        links = [(channel, channel.process.node) for channel in self._router.list_channels()]
-        if self._process.role not in _MEMBER_FACING_ROLES:
-            connections = self._get_rpc_server().connections
-            links += [(c, c.peer.name) for c in connections if c.peer.role in _SERVER_ROLES]
-        min_time = self._loop.time() - BATCH_INTERVAL_SECONDS - CHECK_INTERVAL_SECONDS
-        nodes = {node for connection, node in links if connection.receive_time >= min_time} - {
-            self._process.node
-        }
-        open_links = [
-            (connection.transport, node)
-            for connection, node in links
-            if connection.transport is not None and node in nodes and not connection.transport.is_closing()
-        ]
-        return dict(open_links[:: math.ceil(len(open_links) / _MAX_SAMPLED_CONNECTIONS) or 1])
-
-
-def describe_packet_loss(resent: collections.Counter[str], sent: dict[str, int]) -> str | None:
-    """Return None unless the links to most nodes lose packets. One lossy link may be its peer's fault."""
-    lossy_nodes = [node for node, count in sent.items() if resent[node] >= _LOSS_FRACTION * count]
-    resent_count = sum(resent[node] for node in sent)
-    if 2 * len(lossy_nodes) <= max(2, len(sent)) or resent_count < _MIN_RESENT_COUNT:
-        return None
-    return f"{resent_count} of {sum(sent.values())} TCP segments to {len(sent)} nodes were retransmissions"
-
-
-def read_segment_counts(transports: Iterable[asyncio.Transport]) -> dict[asyncio.Transport, _SegmentCounts]:
-    counts: dict[asyncio.Transport, _SegmentCounts] = {}
-    for transport in transports:
-        with contextlib.suppress(OSError, struct.error):
-            if tcp_socket := transport.get_extra_info("socket"):
-                info = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO.size)
-                resent_count, byte_count, sent_count, duplicate_count = TCP_INFO.unpack(info)
-                # A saturated machine acknowledges late, which causes retransmissions without any loss.
-                counts[transport] = resent_count - duplicate_count, sent_count, byte_count
-    return counts

@@ -18,8 +18,10 @@ from bodega.node.lag_reports import LagReporter
 from bodega.node.layout import get_control_path, get_data_directory
 from bodega.node.parameter_check import ParameterCheck
 from bodega.node.process_config import read_process_config
+from bodega.node.retransmissions import RetransmissionMeter
 from bodega.node.run_identity import check_stored_run
 from bodega.node.self_check import SelfCheck
+from bodega.node.slow_node import SlowNodeCheck
 from bodega.node.start_refusals import ReportedRefusals, clear_refusal
 from bodega.node.status_poll import AUDIT_REFUSAL_MESSAGE
 from bodega.protocol.access.access_messages import ApplyRevocationIds
@@ -104,8 +106,10 @@ class ServerProcess:
         self.service: Service = pkgutil.resolve_name(_SERVICE_CLASSES[info.role])(self.context)
         self.registry = cast("RegistryService", self.service) if info.role == ProcessRole.REGISTRY else None
         self._self_check = SelfCheck(self.context, lambda: self.rpc_server)
+        self._retransmissions = RetransmissionMeter(router, info, lambda: self.rpc_server)
         lag_reporter = LagReporter(self.context)
-        router.progress.on_overdue = lag_reporter.report_lag
+        router.progress.on_overdue = router.health.on_delay = lag_reporter.report_lag
+        self._slow_node_check = SlowNodeCheck(self.context)
         service_handlers = self.service.get_handlers()
         if info.role == ProcessRole.STORE:
             service_handlers = {**service_handlers, IssueBulkTicket: self._issue_bulk_ticket}
@@ -115,6 +119,7 @@ class ServerProcess:
             AvoidNode: lag_reporter.avoid_node,
             FindLeaders: self._find_leaders,
             GetSyncSeconds: self._self_check.get_sync_seconds,
+            **self._slow_node_check.get_handlers(),
             **service_handlers,
             GetRunParameters: check.get_report,
             CompareClusterFile: check.compare_cluster_file,
@@ -154,6 +159,8 @@ class ServerProcess:
                 tasks.create_task(self.rpc_server.run(listen_address))
                 tasks.create_task(self._control_follower.run())
                 tasks.create_task(self._self_check.run())
+                tasks.create_task(self._retransmissions.run())
+                tasks.create_task(self._slow_node_check.run())
                 tasks.create_task(self._publish_reports())
                 if self.info.role in (ProcessRole.STORE, ProcessRole.AGGREGATOR):
                     tasks.create_task(follow_gateway_reports(router, self.info))
@@ -179,7 +186,9 @@ class ServerProcess:
                 "revoked_member_count": len(self.rpc_server.revoked_members),
                 "connection_count": len(self.rpc_server.connections),
                 **self.certificate_metrics,
+                "tcp_retransmitted_fraction": self._retransmissions.fraction,
                 **self._self_check.metrics,
+                **self._slow_node_check.get_metrics(),
                 **self.context.credits.get_metrics(),
                 **self.context.router.transfer_meter.get_metrics(),
                 **self.context.router.progress.get_metrics(),

@@ -13,7 +13,7 @@ class Defect(enum.StrEnum):
     """Why a process that still answers should be used only if no other can do its work."""
 
     SLOW_DISK = "slow_disk"  # Like the next one, it applies to every process of the node.
-    PACKET_LOSS = "packet_loss"  # Also reported after AvoidNode, whatever the cause.
+    PACKET_LOSS = "packet_loss"  # The node has failed a trial of any resource.
     # A gateway is cut off from a leader or from all stores, or any other process is drained. A drain has
     # no value of its own, because clients cannot decode an unknown one.
     NO_ROUTE = "no_route"
@@ -44,56 +44,76 @@ class GetSyncSeconds(Request[float]):
 
 
 class Resource(enum.StrEnum):
-    LINK = "link"  # Includes the CPU time that a transfer needs.
-    DISK = "disk"
+    """What a trial measures. Except for DELAY, a higher value is better."""
+
+    CPU = "cpu"  # In cores, up to 4.
+    LINK = "link"  # In bytes sent per second. It includes the CPU time that a transfer needs.
+    INBOUND_LINK = "inbound_link"  # The same for received bytes.
+    DISK = "disk"  # In bytes per second.
+    DELAY = "delay"  # The mean seconds for which a small request stalls, as after a lost packet or a pause.
 
 
-class Slowdown(msgspec.Struct, frozen=True):
-    resource: Resource
-    bytes_per_second: float
-    reference_bytes_per_second: float
+LINK_RESOURCES = (Resource.LINK, Resource.INBOUND_LINK)
 
 
-# The names under which a store reports the two rates of its node's Slowdown.
-SLOWDOWN_METRICS = {
-    resource: (f"slow_{resource}_bytes_per_second", f"reference_{resource}_bytes_per_second")
-    for resource in Resource
+class TrialLength(enum.IntEnum):
+    SCREENING = 0  # It is cheap, and can only acquit.
+    SHORT = 1  # For the first verdict, which is urgent.
+    LONG = 2  # While the node is avoided.
+
+
+_UNITS = {
+    Resource.CPU: "core_count",
+    Resource.LINK: "bytes_per_second",
+    Resource.INBOUND_LINK: "bytes_per_second",
+    Resource.DISK: "bytes_per_second",
+    Resource.DELAY: "seconds",
 }
+# The names under which a slow node reports its own value and that of its peers.
+SLOWDOWN_METRICS = {
+    resource: (f"slow_{resource}_{unit}", f"reference_{resource}_{unit}") for resource, unit in _UNITS.items()
+}
+TRIAL_TRANSFER_BYTES = 2**17
+TRIAL_WRITE_BYTES = 2**20
 
 
 class ReportLag(Request[None]):
-    """Tell a store that a call to its node is overdue. This and the next five need cluster version 6."""
+    """Ask a process for a trial of its node. This and the next six need cluster version 6."""
 
-    roles = NODES
-    store: str  # The one to test, on the same node.
-
-
-class CompareStores(Request[Slowdown | None]):
-    """Time the same work at two other stores. Return None unless `reference` is `min_ratio` times as fast."""
-
-    roles = NODES
-    store: str
-    reference: str
-    step_counts: dict[Resource, int]  # In MiB. The first resource that is slow ends the comparison.
-    min_ratio: float
-    timeout_seconds: float  # Of each measurement.
+    roles = NODES | GATEWAYS
 
 
-class EchoBytes(Request[bytes]):
+class MeasureResource(Request[float]):
+    """Return the result of a trial of the receiver's node, in which the caller's node takes no part."""
+
+    roles = NODES | GATEWAYS
+    resource: Resource
+    length: TrialLength
+
+
+class GetCpuSeconds(Request[float]):
+    """Return at once the CPU time that the process has used."""
+
+    roles = NODES | GATEWAYS
+
+
+class TransferBytes(Request[bytes]):
+    """The reply has TRIAL_TRANSFER_BYTES if `data` is empty, and is empty otherwise."""
+
     roles = NODES
     data: bytes
 
 
-class WriteBytes(Request[float]):
-    """Write 1 MiB to a temporary file, and sync it. Return the seconds that it took."""
+class WriteBytes(Request[None]):
+    """Make a store write TRIAL_WRITE_BYTES to a temporary file, and sync it."""
 
     roles = NODES
 
 
 class AvoidNode(Request[None]):
-    """From a store to each process of its node: report a defect for the next `seconds`."""
+    """To each process of the caller's node: report a defect for the next `seconds`."""
 
-    roles = NODES
+    roles = NODES | GATEWAYS
     seconds: Annotated[float, msgspec.Meta(ge=0, le=3600)]
 
 

@@ -10,6 +10,7 @@ from bodega.protocol.request import Request
 from bodega.protocol.stores.buffers import BlobData
 from bodega.runtime.disk import Disk
 from bodega.runtime.network import Network
+from bodega.runtime.processor import Processor
 
 # Called with each outgoing request. The callback that it returns gets the response or the exception.
 CallObserver: TypeAlias = Callable[[Request[Any]], Callable[[object], None]]
@@ -26,3 +27,4 @@ class Runtime:
     observe_update: Callable[[bytes, BlobData], None] | None = (
         None  # Gets the digest and bytes of each upload.
     )
+    processor: Processor = dataclasses.field(default_factory=Processor)

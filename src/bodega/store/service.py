@@ -5,6 +5,7 @@ import asyncio
 from bodega.protocol.errors import (
     RequestRefusedError,
 )
+from bodega.protocol.health_messages import WriteBytes
 from bodega.protocol.identity import Peer
 from bodega.protocol.model.blob_sizes import estimate_update_bytes
 from bodega.protocol.model.model_metadata import create_update_schema
@@ -22,11 +23,10 @@ from bodega.store.reads import ReadServer
 from bodega.store.repair import Repairer
 from bodega.store.replication import Replicator
 from bodega.store.settings import StoreSettings
-from bodega.store.slow_node import SlowNodeCheck
 from bodega.store.space_limits import SpaceLimits
 from bodega.store.space_recovery import SpaceRecovery
 from bodega.store.suspect_files import SuspectFileResolver
-from bodega.store.trial import TrialServer
+from bodega.store.trial_writer import TrialWriter
 from bodega.store.uploads import UploadReceiver
 from bodega.transport.server import Handlers
 from bodega.transport.service import ServiceContext
@@ -55,8 +55,7 @@ class StoreService:
         self._reads = ReadServer(context, storage, collector, settings, self._check_loaded)
         self._space_recovery = SpaceRecovery(context, storage, collector, self._admission)
         self._suspect_resolver = SuspectFileResolver(context.router, storage, collector, self._repairer)
-        self._trial_server = TrialServer(context)
-        self._slow_node_check = SlowNodeCheck(context)
+        self._trial_writer = TrialWriter(context)
         self._is_loaded = False
 
     @property
@@ -72,8 +71,7 @@ class StoreService:
             UploadChunk: self._receiver.upload_chunk,
             ReplicateChunks: self._receiver.replicate_chunks,
             **self._reads.get_handlers(),
-            **self._trial_server.get_handlers(),
-            **self._slow_node_check.get_handlers(),
+            WriteBytes: self._trial_writer.write_bytes,
             FindBlobs: self._find_blobs,
             CheckBlob: self._check_blob,
         }
@@ -109,7 +107,6 @@ class StoreService:
             "deleted_blobs_total": self._collector.deleted_blob_count,
             "corrupt_blobs_total": self._storage.corrupt_blob_count,
             "repaired_blobs_total": self._repairer.repaired_blob_count,
-            **self._slow_node_check.get_metrics(),
             **self._pacing.get_metrics(),
         }
 
@@ -132,7 +129,6 @@ class StoreService:
             tasks.create_task(self._repairer.run())
             tasks.create_task(self._suspect_resolver.run())
             tasks.create_task(self._space_recovery.run())
-            tasks.create_task(self._slow_node_check.run())
             tasks.create_task(self._storage.run_scrub())
 
     async def _find_blobs(self, _peer: Peer, request: FindBlobs) -> list[bool]:

@@ -2,7 +2,7 @@
 
 A peer is suspect for one of three reasons:
 - It has failed: it is silent or refuses connections (peer_monitor.py), or a store has refused a call.
-- It reports a defect of its own, such as a slow disk (node/self_check.py, store/slow_node.py).
+- It reports a defect of its own, such as a slow disk (node/self_check.py, node/slow_node.py).
 - It is a store, and a gateway of this process suspects it (gateway/routes.py).
 """
 
@@ -23,6 +23,7 @@ _MAX_REFUSAL_AGE_SECONDS = 1.0  # An upload names a store that has refused it as
 _PING_TIMEOUT_RANGE_SECONDS = (0.5, 4.0)
 _ITERATIONS_PER_CONNECTION = 8  # Of the event loop, until it has seen a TCP connection accepted.
 _MAX_LOCAL_DELAY_SECONDS = 3.0
+_MIN_REPORTED_LAG_SECONDS = 0.05
 
 
 def find_suspect_zones(suspects: Iterable[ProcessInfo]) -> set[str]:
@@ -36,6 +37,8 @@ class HealthTable:
         self.changed = ChangeSignal()  # Notified when `is_suspect` or `own_report` may have changed.
         self.own_report = HealthReport()
         self.local_delay_seconds = 0.0  # How much of a peer's silence the event loop's lag explains.
+        # Gets a peer whose answer to a ping was late, or None if the cause may be on this node.
+        self.on_delay: Callable[[str | None], None] = lambda _: None
         self._loop_lag_seconds = 0.0
         self._get_process = get_process
         self._failures: dict[str, asyncio.TimerHandle] = {}  # Each timer forgets its peer's last failure.
@@ -55,6 +58,8 @@ class HealthTable:
         self.local_delay_seconds = min(
             _ITERATIONS_PER_CONNECTION * max(0.0, sustained_seconds), _MAX_LOCAL_DELAY_SECONDS
         )
+        if sustained_seconds >= _MIN_REPORTED_LAG_SECONDS:
+            self.on_delay(None)
 
     def record_reply(self, name: str, latency_seconds: float) -> None:
         min_seconds, max_seconds = _PING_TIMEOUT_RANGE_SECONDS
@@ -112,6 +117,9 @@ class HealthTable:
 
     def has_failed(self, name: str) -> bool:
         return name in self._failures
+
+    def has_defect(self, name: str) -> bool:
+        return name in self._defects
 
     def is_suspect(self, name: str) -> bool:
         return name in self._failures or self.is_reported(name)

@@ -20,6 +20,8 @@ logger = logging.getLogger(__name__)
 # A connection that is silent this long is closed, because TCP may back off for minutes after a partition.
 # A busy server is silent too, and each new connection costs it a handshake.
 MAX_SILENCE_SECONDS = 14.0
+# A reply in this range starts trials of both nodes. A later one ends an outage.
+_LATE_REPLY_RANGE_SECONDS = (0.15, 4.0)
 
 
 class PeerMonitor:
@@ -80,6 +82,9 @@ class PeerMonitor:
             finally:
                 cancel_futures([ping])
             if is_heard and not channel.is_closed:
+                if _LATE_REPLY_RANGE_SECONDS[0] <= loop.time() - start_time <= _LATE_REPLY_RANGE_SECONDS[1]:
+                    health.on_delay(name)
+                    health.on_delay(None)
                 health.record_reply(name, loop.time() - start_time if health.has_failed(name) else 0.0)
                 return
             if not health.has_failed(name):

@@ -1,7 +1,7 @@
 """Observed progress: how long each peer takes for a transfer, beside the peers that do the same work.
 
 A call is *overdue* once it has taken several times as long as those peers have needed recently. That may be
-a load on all of them, so it only starts a trial of the peer (store/slow_node.py). The call *lags* if one of
+a load on all of them, so it only starts a trial of the peer (node/slow_node.py). The call *lags* if one of
 them has meanwhile finished such work five times as fast. Its caller then repeats the work elsewhere, and new
 work avoids the peer for a few seconds. See journal/routing-by-progress.md.
 """

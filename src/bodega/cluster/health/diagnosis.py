@@ -18,6 +18,7 @@ from bodega.protocol.errors import AccessDeniedError, ConflictError, FormatVersi
 from bodega.protocol.health_messages import SLOWDOWN_METRICS, Resource
 from bodega.protocol.ledger_messages import LedgerSummary
 from bodega.protocol.topology import LEDGER_GROUP, ControlState, ProcessInfo, ProcessRole, Topology
+from bodega.protocol.versions import CLUSTER_VERSION_6
 from bodega.transport.certificates import read_expiry_time
 from bodega.transport.peer_authentication import PeerAuthenticationError, PeerVersionError
 
@@ -43,9 +44,23 @@ _SLOW_NODE_METRICS = {
         "If the link is not saturated, check its cable, interface and switch.",
     ),
 }
-_SLOWDOWN_TEXTS = {
-    Resource.LINK: ("transfers", "its link's speed and packet loss, and what else uses its CPUs"),
-    Resource.DISK: ("writes to its disk at", "its disk's limits, and what else writes to that disk"),
+_LINK_CAUSES = "its link's speed and packet loss, and what else uses its CPUs"
+_SLOWDOWN_TEXTS = {  # What the node does, the format and the unit of a value, and what to check.
+    Resource.CPU: ("gets", "{:.2f} cores", 1, "its CPU quota, its stolen time, and what else uses its CPUs"),
+    Resource.LINK: ("sends", "{:,.1f} MiB/s", 2**20, _LINK_CAUSES),
+    Resource.INBOUND_LINK: ("receives", "{:,.1f} MiB/s", 2**20, _LINK_CAUSES),
+    Resource.DISK: (
+        "writes to its disk at",
+        "{:,.1f} MiB/s",
+        2**20,
+        "its disk's limits, and what else writes to that disk",
+    ),
+    Resource.DELAY: (
+        "delays the average request by",
+        "{:,.0f} ms",
+        0.001,
+        "its link's packet loss, and whether its processes are paused or swapped out",
+    ),
 }
 _STATEFUL_ROLES = (ProcessRole.REGISTRY, ProcessRole.STORE)
 _ROLE_OUTAGES = {
@@ -479,17 +494,17 @@ class Diagnosis:
                 )
 
     def _find_slowdowns(self) -> dict[str, Problem]:
-        """Return them by node. A store reports the rates only if it stays slow after its load has left."""
+        """Return them by node. A node reports the values only if it stays slow after its load has left."""
         problems = {}
         for name, process in self._topology.processes.items():
             metrics = self._poll.statuses[name].metrics if name in self._poll.statuses else {}
             for resource, metric_names in SLOWDOWN_METRICS.items():
                 if metric_names[0] in metrics:
-                    verb, causes = _SLOWDOWN_TEXTS[resource]
-                    rate, reference_rate = (metrics[metric_name] / 2**20 for metric_name in metric_names)
+                    verb, template, unit, causes = _SLOWDOWN_TEXTS[resource]
+                    value, reference = (template.format(metrics[name] / unit) for name in metric_names)
                     problems[process.node] = Problem(
-                        f"{process.node} is slow: it {verb} {rate:,.1f} MiB/s, and a peer "
-                        f"{reference_rate:,.1f} MiB/s in the same test.",
+                        f"{process.node} is slow: it {verb} {value}, and its peers {reference} in the same "
+                        "test.",
                         f"The other servers have taken over its work, and it gets that back once it is fast. "
                         f"Check {causes}.",
                     )
@@ -499,10 +514,13 @@ class Diagnosis:
         """Compare each node with the servers: the other nodes sync too rarely to be a baseline."""
         servers = {p.node for p in self._topology.processes.values() if p.role in _STATEFUL_ROLES}
         # Busy links between sites retransmit a tenth of their segments at times, so the rate is not enough.
+        # A release with trials names its own slowdown, and an earlier one only reports a defect.
         lossy_nodes = {
             process.node
             for name, process in self._topology.processes.items()
-            if (status := self._poll.statuses.get(name)) and status.metrics.get("has_packet_loss")
+            if (status := self._poll.statuses.get(name))
+            and status.metrics.get("defect_count")
+            and status.max_cluster_version < CLUSTER_VERSION_6
         }
         for metric_name, (min_value, min_ratio, description, remedy) in _SLOW_NODE_METRICS.items():
             values: dict[str, float] = {}

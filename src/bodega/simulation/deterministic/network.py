@@ -47,6 +47,7 @@ class VirtualNetwork:
         self.shared_links: dict[tuple[str, bool], SharedLink] = {}  # By name and by whether it sends.
         # By certificate name: the queueing delay of a saturated link, in each direction.
         self.queueing_seconds: dict[str, float] = {}
+        self.link_delay_seconds: dict[tuple[str, str], float] = {}  # By (source, destination).
         # Sees (source, destination, frame), and drops the frame by returning False.
         self.filter_frame: Callable[[str, str, bytes], bool] = lambda source, destination, frame: True
         self.observe_duplicate: Callable[[bytes], None] = lambda frame: None
@@ -322,6 +323,7 @@ class _Transport(asyncio.Transport):
         source, destination, loss_count = self.endpoint.peer.name, self.remote.endpoint.peer.name, 0
         if source != destination:
             arrival_time += sum(network.queueing_seconds.get(name, 0.0) for name in (source, destination))
+            arrival_time += network.link_delay_seconds.get((source, destination), 0.0)
             loss = network.link_packet_loss.get((source, destination)) or network.packet_loss.get(source, 0.0)
             while network.draw_fault("packet lost", loss):
                 arrival_time += _RETRANSMISSION_SECONDS * 2**loss_count

@@ -90,6 +90,8 @@ class ProcessLoop(asyncio.BaseEventLoop):
         self.name = name
         self.callback_seconds = scheduler.callback_seconds
         self.frame_seconds = self.byte_seconds = 0.0  # The CPU time of receiving a frame, and per byte of it.
+        self.core_fraction = 1.0  # The part of `callback_seconds` in which the process has a core.
+        self.cpu_seconds = 0.0
         self.thread_stall_end = 0.0  # No worker thread finishes before this scheduler time.
         self.is_dead = False  # It only releases its resources, so its errors do not count.
         self.tasks: dict[asyncio.Task[Any], None] = {}
@@ -112,7 +114,8 @@ class ProcessLoop(asyncio.BaseEventLoop):
 
     def charge_frame(self, byte_count: int) -> None:
         """Add the CPU time of a received frame to the running callback."""
-        self._busy_end += self.frame_seconds + byte_count * self.byte_seconds
+        self._busy_end += (seconds := self.frame_seconds + byte_count * self.byte_seconds)
+        self.cpu_seconds += seconds
 
     def pause(self) -> None:
         self._is_paused = True
@@ -129,13 +132,17 @@ class ProcessLoop(asyncio.BaseEventLoop):
         elif self._backlog or self._is_paused or now < self._busy_end:
             self._backlog.append(due_handle)
         else:
-            self._busy_end = now + self.callback_seconds
+            self._charge_callback(now)
             return due_handle
         if not (self._is_paused or self._is_backlog_scheduled) and now >= self._busy_end:
             handle = self._backlog.popleft()
-            self._busy_end = now + self.callback_seconds
+            self._charge_callback(now)
         self._schedule_backlog()
         return None if handle is None or handle.cancelled() else handle
+
+    def _charge_callback(self, now: float) -> None:
+        self._busy_end = now + self.callback_seconds
+        self.cpu_seconds += self.core_fraction * self.callback_seconds
 
     def _schedule_backlog(self) -> None:
         if self._backlog and not (self._is_paused or self._is_backlog_scheduled):

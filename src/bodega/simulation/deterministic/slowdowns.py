@@ -51,11 +51,11 @@ async def _slow_down_cpu(cluster: SimulatedCluster, node: str) -> None:
     loops = [server.endpoint.loop for server in cluster.get_node_servers(node) if server.endpoint]
     try:
         for loop in loops:
-            loop.callback_seconds = 10 * cluster.scheduler.callback_seconds
+            loop.callback_seconds, loop.core_fraction = 10 * cluster.scheduler.callback_seconds, 0.1
         await asyncio.Event().wait()
     finally:
         for loop in loops:
-            loop.callback_seconds = cluster.scheduler.callback_seconds
+            loop.callback_seconds, loop.core_fraction = cluster.scheduler.callback_seconds, 1.0
 
 
 async def _lose_packets(cluster: SimulatedCluster, links: list[tuple[str, str]]) -> None:

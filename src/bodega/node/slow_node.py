@@ -1,0 +1,319 @@
+"""Decides from trials whether this node is slow, and then makes all of its processes report a defect.
+
+Members, uploads and leaderships leave such a node. A node that was only busy passes the next trials, and gets
+its work back. One that fails them without its load is slow, and `status` names it for as long as that lasts.
+See journal/trials-of-a-node.md.
+"""
+
+import asyncio
+import contextlib
+import logging
+import math
+from typing import NamedTuple
+
+from bodega.node.trial import SUFFICIENT_VALUES, Trials
+from bodega.protocol.errors import BodegaError, OutcomeUnknownError, RequestRefusedError
+from bodega.protocol.health_messages import (
+    LINK_RESOURCES,
+    SLOWDOWN_METRICS,
+    AvoidNode,
+    GetRelayedByteCount,
+    MeasureResource,
+    ReportLag,
+    Resource,
+    TrialLength,
+)
+from bodega.protocol.identity import Peer
+from bodega.protocol.topology import ProcessRole
+from bodega.runtime.tasks import cancel_futures
+from bodega.transport.server import Handlers
+from bodega.transport.service import ServiceContext
+
+logger = logging.getLogger(__name__)
+
+# How many times worse than its peers a node must be: for the first verdict, and to stay avoided. The
+# second also applies to a first verdict on the CPU, whose trial uses only four cores.
+_FIRST_RATIO, _LATER_RATIO = 4.0, 3.0
+_MIN_PEER_COUNT, _REFERENCE_COUNT = 2, 3
+_REFERENCE_TIMEOUT_SECONDS = 10.0
+_REFERENCE_LIFETIME_SECONDS = {TrialLength.SHORT: 20.0, TrialLength.LONG: 60.0}
+_GATEWAY_TIMEOUT_SECONDS = 1.0
+_TRIAL_INTERVAL_SECONDS = 0.75  # While the node is avoided, until the trials agree.
+_CONFIRMED_INTERVAL_SECONDS = 4.0  # A trial costs CPU time, and fills a slow link.
+_BACKOFF_RANGE_SECONDS = (0.25, 8.0)  # After a trial that the node has passed.
+_HOLD_RANGE_SECONDS = (10.0, 60.0)
+_CONFIRMED_HOLD_RANGE_SECONDS = (35.0, 560.0)  # A fault that comes and goes moves the load only once.
+RELAPSE_SECONDS = 30.0  # A verdict this soon after the last one continues its episode.
+_CONFIRMATION_TRIAL_COUNT = 2
+
+
+class Slowdown(NamedTuple):
+    resource: Resource
+    value: float
+    reference_value: float
+
+
+def _is_worse(resource: Resource, value: float, reference_value: float, ratio: float = 1.0) -> bool:
+    return value > ratio * reference_value if resource == Resource.DELAY else ratio * value < reference_value
+
+
+class _Episode:
+    """Verdicts that follow each other closely. Each return of the slowdown makes the next one last longer."""
+
+    def __init__(self) -> None:
+        self.end_time = -math.inf  # Until then, the node is avoided.
+        self.slowdown: Slowdown | None = None  # What `status` shows.
+        self._verdict_count = 0
+        self._return_count = 0  # Of a confirmed slowdown, after trials that the node had passed.
+        self._failed_count = 0  # In the current verdict.
+        self._passed_count = 0  # Since the last failure.
+        self._is_confirmed = False
+
+    @property
+    def is_settled(self) -> bool:
+        if self._passed_count:
+            return self.slowdown is None and self._passed_count >= _CONFIRMATION_TRIAL_COUNT
+        return self._failed_count >= _CONFIRMATION_TRIAL_COUNT
+
+    def record_verdict(self, now: float, slowdown: Slowdown) -> None:
+        self._verdict_count += 1
+        self._failed_count = self._passed_count = 0
+        if self._is_confirmed:
+            self._return_count += 1
+            self.slowdown = slowdown
+        self._extend_hold(now)
+
+    def record_failure(self, now: float, slowdown: Slowdown, is_busy: bool) -> None:
+        """A single failure may be a stall of a healthy node."""
+        self._return_count += self._is_confirmed and self._passed_count >= _CONFIRMATION_TRIAL_COUNT
+        self._failed_count, self._passed_count = self._failed_count + 1, 0
+        if self._is_confirmed or self._failed_count >= _CONFIRMATION_TRIAL_COUNT:
+            self._is_confirmed = not is_busy
+            self.slowdown = None if is_busy else slowdown
+        self._extend_hold(now)
+
+    def record_pass(self) -> None:
+        self._passed_count += 1
+        if self._passed_count >= _CONFIRMATION_TRIAL_COUNT * 4**self._return_count:
+            self.slowdown = None
+
+    def _extend_hold(self, now: float) -> None:
+        min_seconds, max_seconds = (
+            _CONFIRMED_HOLD_RANGE_SECONDS if self._is_confirmed else _HOLD_RANGE_SECONDS
+        )
+        exponent = self._return_count if self._is_confirmed else self._verdict_count - 1
+        seconds = min_seconds * 2 ** min(exponent, math.log2(max_seconds / min_seconds))
+        self.end_time = max(self.end_time, now + seconds)
+
+
+class SlowNodeCheck:
+    """Every process has one, but lags are reported to only one process of a node (lag_reports.py)."""
+
+    def __init__(self, context: ServiceContext) -> None:
+        self._node = context.config.name
+        self._router = context.router
+        self._loop = asyncio.get_running_loop()
+        self._trials = Trials(context)
+        self._trial_count = 0
+        self._has_lagged = asyncio.Event()
+        self._episode = _Episode()
+        self._references: dict[tuple[Resource, TrialLength], tuple[float, float]] = {}  # Time and value.
+
+    def get_handlers(self) -> Handlers:
+        return {ReportLag: self._record_lag, **self._trials.get_handlers()}
+
+    def get_metrics(self) -> dict[str, float]:
+        metrics: dict[str, float] = {"trials_total": self._trial_count}
+        if (slowdown := self._episode.slowdown) is not None:
+            metrics.update(zip(SLOWDOWN_METRICS[slowdown.resource], slowdown[1:], strict=True))
+        return metrics
+
+    async def run(self) -> None:
+        min_seconds, max_seconds = _BACKOFF_RANGE_SECONDS
+        backoff_seconds = min_seconds
+        while True:
+            wait_start_time = self._loop.time()
+            await self._has_lagged.wait()
+            if self._loop.time() - wait_start_time > max_seconds:
+                backoff_seconds = min_seconds
+            if slowdown := await self._find_slowdown():
+                logger.warning("asking all peers to avoid this node: %s", slowdown)
+                await self._avoid_node_while_slow(slowdown)
+                logger.info("this node is no longer avoided")
+                backoff_seconds = min_seconds
+            self._has_lagged.clear()
+            await asyncio.sleep(backoff_seconds)
+            backoff_seconds = min(2 * backoff_seconds, max_seconds)
+
+    async def _record_lag(self, _peer: Peer, _request: ReportLag) -> None:
+        self._has_lagged.set()
+
+    def _list_resources(self) -> list[Resource]:
+        """Only stores are references, and other machines need less of the other resources."""
+        return list(Resource) if self._node in self._router.topology.node_stores else [Resource.DELAY]
+
+    async def _find_slowdown(self) -> Slowdown | None:
+        """Run no trial unless half of the stores' nodes would remain to take this one's load."""
+        peers = self._trials.rank_peers()
+        remaining_count = sum(not self._router.health.has_defect(peer) for peer in peers)
+        if remaining_count < max(_MIN_PEER_COUNT, (len(peers) + 1) / 2):
+            return None
+        self._trial_count += 1
+        resources = self._list_resources()
+        if is_busy := await self._trials.is_busy():
+            # Transfers would add to its load. Its link is measured only if its peers are not busy.
+            resources = [resource for resource in resources if resource not in LINK_RESOURCES]
+        suspicions = await asyncio.gather(*map(self._screen_resource, resources))
+        candidates = sorted(zip(suspicions, resources, strict=True), reverse=True)
+        resources = [resource for suspicion, resource in candidates if suspicion > 1]
+        if is_busy and Resource.LINK in self._list_resources():
+            resources.append(Resource.LINK)
+        # The worst comes first. Each is measured alone, because a trial of one resource disturbs the others.
+        for resource in resources:
+            try:
+                if slowdown := await self._run_trial(resource, TrialLength.SHORT, is_busy):
+                    return slowdown
+            except BodegaError as error:
+                logger.debug("a trial of %s has no result: %s", resource, error)
+        return None
+
+    async def _screen_resource(self, resource: Resource) -> float:
+        """Return how many times worse than sufficient it is, or 0 if the peers were recently no better."""
+        try:
+            value = await self._trials.measure_resource(resource, TrialLength.SCREENING)
+        except BodegaError:
+            return 0.0
+        reference_value = self._get_recent_reference(resource, TrialLength.SHORT)
+        if reference_value is not None and not _is_worse(resource, value, reference_value, _LATER_RATIO):
+            return 0.0
+        ratio = value / SUFFICIENT_VALUES[resource]
+        return ratio if resource == Resource.DELAY else 1 / ratio
+
+    async def _run_trial(
+        self, resource: Resource, length: TrialLength, is_busy: bool = False
+    ) -> Slowdown | None:
+        """A first verdict needs a new reference, because the cause may be a load on all nodes.
+
+        A busy process asks for it first. The peers refuse if they are busy too, which then costs no transfer.
+        """
+        is_first, start_time = length == TrialLength.SHORT, self._loop.time()
+        ratio = _FIRST_RATIO if is_first and resource != Resource.CPU else _LATER_RATIO
+        if is_busy and resource in LINK_RESOURCES:
+            await self._fetch_reference(resource, length)
+        value = await self._trials.measure_resource(resource, length)
+        logger.debug("a %s trial of %s has measured %.4g", length.name, resource, value)
+        if not _is_worse(resource, value, SUFFICIENT_VALUES[resource]):
+            return None
+        reference_value = self._get_recent_reference(resource, length)
+        if reference_value is None or (
+            is_first
+            and self._references[resource, length][0] < start_time
+            and _is_worse(resource, value, reference_value, ratio)
+        ):
+            reference_value = await self._fetch_reference(resource, length)
+        is_slow = _is_worse(resource, value, reference_value, ratio)
+        return Slowdown(resource, value, reference_value) if is_slow else None
+
+    def _get_recent_reference(self, resource: Resource, length: TrialLength) -> float | None:
+        sample_time, value = self._references.get((resource, length), (-math.inf, 0.0))
+        return value if self._loop.time() < sample_time + _REFERENCE_LIFETIME_SECONDS[length] else None
+
+    async def _fetch_reference(self, resource: Resource, length: TrialLength) -> float:
+        """Let three nodes of any zones measure themselves, and return the worse of the first two results."""
+        router, peers = self._router, self._trials.rank_peers()
+        router.runtime.random.shuffle(peers)
+        request = MeasureResource(resource, length)
+        # These calls bypass the failure detector, which would abort them behind a saturated link.
+        calls = [
+            router.get_channel(peer).start_call(request, _REFERENCE_TIMEOUT_SECONDS)
+            for peer in sorted(peers, key=router.health.is_suspect)[:_REFERENCE_COUNT]
+        ]
+        values: list[float] = []
+        try:
+            for call in asyncio.as_completed(calls, timeout=_REFERENCE_TIMEOUT_SECONDS):
+                with contextlib.suppress(BodegaError, TimeoutError):
+                    values.append(await call)
+                if len(values) == _MIN_PEER_COUNT:
+                    break
+            else:
+                raise OutcomeUnknownError(f"{len(values)} nodes have measured their {resource}, but 2 must")
+        finally:
+            cancel_futures(calls)
+        value = max(values) if resource == Resource.DELAY else min(values)
+        logger.debug("the peers have measured %s", values)
+        self._references[resource, length] = self._loop.time(), value
+        return value
+
+    async def _avoid_node_while_slow(self, slowdown: Slowdown) -> None:
+        if self._loop.time() > self._episode.end_time + RELAPSE_SECONDS:
+            self._episode = _Episode()
+        episode, resource = self._episode, slowdown.resource
+        episode.record_verdict(self._loop.time(), slowdown)
+        self._send_hold()
+        try:
+            async with asyncio.timeout_at(episode.end_time) as hold:
+                while True:
+                    await asyncio.sleep(
+                        _CONFIRMED_INTERVAL_SECONDS if episode.is_settled else _TRIAL_INTERVAL_SECONDS
+                    )
+                    try:
+                        result = await self._repeat_trials(resource)
+                    except BodegaError as error:  # It is neither passed nor failed, and the hold expires.
+                        logger.debug("a trial has no result: %s", error)
+                        continue
+                    if result is None:
+                        episode.record_pass()
+                    else:
+                        resource = result[0].resource
+                        episode.record_failure(self._loop.time(), *result)
+                        hold.reschedule(episode.end_time)
+                        self._send_hold()
+        except TimeoutError:
+            episode.slowdown = None
+
+    async def _repeat_trials(self, last_resource: Resource) -> tuple[Slowdown, bool] | None:
+        """Return the slowdown, and whether the transfers of members that cannot leave explain it.
+
+        Without its load, a node may show the same fault in another resource: a narrow link has no queue then.
+        """
+        if sum(not self._router.health.has_failed(p) for p in self._trials.rank_peers()) < _MIN_PEER_COUNT:
+            raise RequestRefusedError(f"a trial needs stores on {_MIN_PEER_COUNT} other nodes")
+        self._trial_count += 1
+        # A delay may be the effect of each other resource, which is the more useful one to name.
+        resources = sorted(self._list_resources(), key=lambda r: (r == Resource.DELAY, r != last_resource))
+        for resource in resources:
+            start_counts, start_time = await self._fetch_relayed_byte_counts(resource), self._loop.time()
+            try:
+                slowdown = await self._run_trial(resource, TrialLength.LONG)
+            except BodegaError:
+                if resource == last_resource:
+                    raise
+                continue
+            if slowdown is not None:
+                end_counts = await self._fetch_relayed_byte_counts(resource)
+                byte_count = sum(max(0, n - start_counts.get(name, n)) for name, n in end_counts.items())
+                rate = slowdown.value + byte_count / max(self._loop.time() - start_time, 1e-3)
+                if resource in LINK_RESOURCES and _LATER_RATIO * rate >= slowdown.reference_value:
+                    return slowdown, True
+                return slowdown, False
+        return None
+
+    async def _fetch_relayed_byte_counts(self, resource: Resource) -> dict[str, int]:
+        """Return the count of each gateway of this node that answers, if `resource` is the link."""
+        byte_counts = {}
+        for name, process in self._router.topology.processes.items():
+            if (
+                resource in LINK_RESOURCES
+                and process.node == self._node
+                and process.role == ProcessRole.GATEWAY
+            ):
+                with contextlib.suppress(BodegaError):
+                    call = self._router.start_call(name, GetRelayedByteCount(), _GATEWAY_TIMEOUT_SECONDS)
+                    byte_counts[name] = await call
+        return byte_counts
+
+    def _send_hold(self) -> None:
+        request = AvoidNode(self._episode.end_time - self._loop.time())
+        for name, process in self._router.topology.processes.items():
+            if process.node == self._node:
+                self._router.send_unawaited_call(name, request)

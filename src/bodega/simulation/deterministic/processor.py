@@ -1,0 +1,18 @@
+"""The Processor of a simulated server process, whose machine has a core for each thread."""
+
+import asyncio
+
+from bodega.runtime.processor import Processor
+from bodega.simulation.deterministic.scheduler import ProcessLoop
+
+
+class SimulatedProcessor(Processor):
+    def __init__(self, loop: ProcessLoop) -> None:
+        self._loop = loop
+
+    def get_cpu_seconds(self) -> float:
+        return self._loop.cpu_seconds
+
+    async def measure_core_count(self, thread_count: int, cpu_seconds: float) -> float:
+        await asyncio.sleep(cpu_seconds / self._loop.core_fraction)
+        return thread_count * self._loop.core_fraction
