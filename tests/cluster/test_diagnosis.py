@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from bodega.cli.status import _format_status
 from bodega.cluster.health.diagnosis import Diagnosis
 from bodega.cluster.health.status import Observation, _build_status, fetch_confirmed_status
-from bodega.node.self_check import read_segment_counts
+from bodega.node.retransmissions import read_segment_counts
 from bodega.node.status_poll import StatusPoll
 from bodega.protocol.errors import AccessDeniedError, FormatVersionError
 from bodega.protocol.process_messages import GroupStatus, ProcessStatus
@@ -138,9 +138,8 @@ def test_sent_segments_are_counted():
         receiver.send(b"a")  # It acknowledges everything.
         sender.recv(1)
         transport = asyncio.Transport({"socket": sender})
-        resent_count, sent_count, byte_count = read_segment_counts([transport])[transport]
+        resent_count, sent_count = read_segment_counts(transport)
     assert sent_count - resent_count == 7
-    assert byte_count == 701  # The SYN counts as one.
 
 
 def test_a_node_certificate_that_expires_soon_is_a_problem(describe_problems):

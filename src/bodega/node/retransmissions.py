@@ -41,7 +41,7 @@ class RetransmissionMeter:
             samples.append((collections.Counter(), collections.Counter()))
             for transport, node in nodes.items():
                 with contextlib.suppress(OSError, struct.error):
-                    totals[transport] = counts = _read_segment_counts(transport)
+                    totals[transport] = counts = read_segment_counts(transport)
                     for field, previous_count in enumerate(previous_totals.get(transport, counts)):
                         samples[-1][field][node] += (counts[field] - previous_count + 2**31) % 2**32 - 2**31
             resent_counts = sorted(sum(resent[n] for resent, _ in samples) for n in set(nodes.values()))
@@ -69,11 +69,11 @@ class RetransmissionMeter:
         return dict(open_links[:: math.ceil(len(open_links) / _MAX_SAMPLED_CONNECTIONS) or 1])
 
 
-def _read_segment_counts(transport: asyncio.Transport) -> tuple[int, int]:
+def read_segment_counts(transport: asyncio.Transport) -> tuple[int, int]:
     """Return the segments that were retransmitted after a loss, and all that were sent."""
     if (tcp_socket := transport.get_extra_info("socket")) is None:
         return 0, 0
     info = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO.size)
-    resent_count, _, sent_count, duplicate_count = TCP_INFO.unpack(info)
+    resent_count, sent_count, duplicate_count = TCP_INFO.unpack(info)
     # A saturated machine acknowledges late, which causes retransmissions without any loss.
     return resent_count - duplicate_count, sent_count

@@ -71,9 +71,7 @@ class _Episode:
 
     @property
     def is_settled(self) -> bool:
-        if self._passed_count:
-            return self.slowdown is None and self._passed_count >= _CONFIRMATION_TRIAL_COUNT
-        return self._failed_count >= _CONFIRMATION_TRIAL_COUNT
+        return (self._passed_count or self._failed_count) >= _CONFIRMATION_TRIAL_COUNT
 
     def record_verdict(self, now: float, slowdown: Slowdown) -> None:
         self._verdict_count += 1

@@ -10,8 +10,8 @@ from bodega.protocol.stores.bulk_messages import BulkTicket
 from bodega.protocol.topology import ProcessInfo
 
 ProtocolFactory = Callable[[], asyncio.Protocol]
-# Linux's tcp_info: tcpi_total_retrans, tcpi_bytes_acked, tcpi_data_segs_out and tcpi_dsack_dups.
-TCP_INFO = struct.Struct("100xI16xQ28xI56xI")
+# Linux's tcp_info: tcpi_total_retrans, tcpi_data_segs_out and tcpi_dsack_dups.
+TCP_INFO = struct.Struct("100xI52xI56xI")
 
 
 class Listener(Protocol):

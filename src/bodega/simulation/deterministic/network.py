@@ -244,8 +244,8 @@ class _Transport(asyncio.Transport):
         return {"socket": self, "bulk_peer": self.bulk_peer}.get(name, default)
 
     def getsockopt(self, level: int, option: int, byte_count: int) -> bytes:
-        """Answer a request for TCP_INFO, with one segment per frame. It counts no bytes."""
-        return TCP_INFO.pack(self._resent_count, 0, self._sent_count, 0)
+        """Answer a request for TCP_INFO, with one segment per frame."""
+        return TCP_INFO.pack(self._resent_count, self._sent_count, 0)
 
     def get_write_buffer_size(self) -> int:
         return 0
