@@ -30,9 +30,9 @@ _PROBE_PERIODS = {ProcessRole.STORE: 1, ProcessRole.REGISTRY: 2}
 _DEFAULT_PROBE_PERIOD = 8
 _HUNG_SYNC_SECONDS = 10.0
 _DISK_FAILURE_ERRNOS = frozenset({errno.EIO, errno.EROFS, errno.EBADMSG, errno.EUCLEAN})
-_SLOW_SYNC_SECONDS = 0.25
+_SLOW_SYNC_SECONDS = 0.25  # Such a sync starts a trial.
 _SLOW_SYNC_FACTOR = 4  # Of the median of the other nodes, whose disks have the same load.
-_SLOW_DISK_SECONDS = 1.0  # How long every sync must be slow. One slow sync is normal.
+_STALLED_SYNC_SECONDS = 1.0  # Such a sync is a defect by itself, unless the other disks are as slow.
 _HUNG_READ_PROBE_COUNT = 6  # Consecutive fast syncs during which reads are pending and none completes.
 _COMPARED_STORE_COUNT = 4
 _SYNC_SAMPLE_COUNT = 3
@@ -93,7 +93,6 @@ class SelfCheck:
 
     async def run(self) -> None:
         latch = DefectLatch(self._router.health, Defect.SLOW_DISK)
-        slow_seconds = 0.0  # The sum of the consecutive slow syncs.
         disk = self._context.runtime.disk
         completed_read_count = hung_probe_count = 0
 
@@ -104,8 +103,7 @@ class SelfCheck:
             latch.record_sample(self._loop.time(), evidence)
 
         while True:
-            if not slow_seconds:
-                await self._wait_for_interval(_PROBE_PERIODS.get(self._process.role, _DEFAULT_PROBE_PERIOD))
+            await self._wait_for_interval(_PROBE_PERIODS.get(self._process.role, _DEFAULT_PROBE_PERIOD))
             self._probe_start_time = self._loop.time()
             probe = self._loop.run_in_executor(None, self._measure_sync_seconds)
             try:
@@ -116,7 +114,9 @@ class SelfCheck:
                     self._update_sync_metric(waited_seconds)
                     if waited_seconds >= _HUNG_SYNC_SECONDS:
                         self.metrics["is_disk_failing"] = 1.0
-                    if slow_seconds + waited_seconds >= _SLOW_DISK_SECONDS:
+                    if waited_seconds == _SLOW_SYNC_SECONDS:
+                        self._router.health.on_delay(None)
+                    if waited_seconds >= _STALLED_SYNC_SECONDS:
                         await record_slow_disk(waited_seconds)
                     # If the other disks are as slow, a timeout would only cost a call its queue position.
                     self._set_stalled(
@@ -132,13 +132,13 @@ class SelfCheck:
             self._sync_samples.append(sync_seconds := probe.result() or 0.0)
             self._sync_end_times.append(self._loop.time())
             self._update_sync_metric()
-            slow_seconds = slow_seconds + sync_seconds if sync_seconds >= _SLOW_SYNC_SECONDS else 0.0
             is_read_waiting = disk.pending_read_count and disk.completed_read_count == completed_read_count
-            hung_probe_count = hung_probe_count + 1 if is_read_waiting and not slow_seconds else 0
+            hung_probe_count = (
+                hung_probe_count + 1 if is_read_waiting and sync_seconds < _SLOW_SYNC_SECONDS else 0
+            )
             completed_read_count = disk.completed_read_count
             self.metrics["has_hung_reads"] = float(hung_probe_count >= _HUNG_READ_PROBE_COUNT)
-            if slow_seconds >= _SLOW_DISK_SECONDS:
-                slow_seconds = 0.0
+            if sync_seconds >= _STALLED_SYNC_SECONDS:
                 await record_slow_disk(sync_seconds)
             elif self._lacks_descriptors and self._process.role in _PROBE_PERIODS:
                 latch.record_sample(self._loop.time(), "no file can be opened, for lack of descriptors")

@@ -164,6 +164,8 @@ class SlowNodeCheck:
         suspicions = await asyncio.gather(*map(self._screen_resource, resources))
         candidates = sorted(zip(suspicions, resources, strict=True), reverse=True)
         resources = [resource for suspicion, resource in candidates if suspicion > 1]
+        for resource in [resource for resource in resources if resource in LINK_RESOURCES][1:]:
+            resources.remove(resource)  # The worse direction decides.
         if is_busy and Resource.LINK in self._list_resources():
             resources.append(Resource.LINK)
         # The worst comes first. Each is measured alone, because a trial of one resource disturbs the others.
@@ -196,6 +198,7 @@ class SlowNodeCheck:
         """
         is_first, start_time = length == TrialLength.SHORT, self._loop.time()
         ratio = _FIRST_RATIO if is_first and resource != Resource.CPU else _LATER_RATIO
+        is_repeated = is_first and resource not in LINK_RESOURCES
         if is_busy and resource in LINK_RESOURCES:
             await self._fetch_reference(resource, length)
         value = await self._trials.measure_resource(resource, length)
@@ -208,8 +211,19 @@ class SlowNodeCheck:
             and self._references[resource, length][0] < start_time
             and _is_worse(resource, value, reference_value, ratio)
         ):
-            reference_value = await self._fetch_reference(resource, length)
-        is_slow = _is_worse(resource, value, reference_value, ratio)
+            # A stall of shared hardware must show on both sides, so they measure at the same time. Transfers
+            # do not, because they would compete for the same peers.
+            repetitions = [self._trials.measure_resource(resource, length)] if is_repeated else []
+            calls = [
+                asyncio.ensure_future(c) for c in (self._fetch_reference(resource, length), *repetitions)
+            ]
+            try:
+                reference_value, *values = await asyncio.gather(*calls)
+            finally:
+                cancel_futures(calls)
+            value = (min if resource == Resource.DELAY else max)([value, *values])
+        limits = (SUFFICIENT_VALUES[resource], 1.0), (reference_value, ratio)
+        is_slow = all(_is_worse(resource, value, *limit) for limit in limits)
         return Slowdown(resource, value, reference_value) if is_slow else None
 
     def _get_recent_reference(self, resource: Resource, length: TrialLength) -> float | None:
@@ -277,8 +291,7 @@ class SlowNodeCheck:
         if sum(not self._router.health.has_failed(p) for p in self._trials.rank_peers()) < _MIN_PEER_COUNT:
             raise RequestRefusedError(f"a trial needs stores on {_MIN_PEER_COUNT} other nodes")
         self._trial_count += 1
-        # A delay may be the effect of each other resource, which is the more useful one to name.
-        resources = sorted(self._list_resources(), key=lambda r: (r == Resource.DELAY, r != last_resource))
+        resources = sorted(self._list_resources(), key=lambda r: r != last_resource)
         for resource in resources:
             start_counts, start_time = await self._fetch_relayed_byte_counts(resource), self._loop.time()
             try:

@@ -54,8 +54,10 @@ _MAX_LATENCY_RATIO, _LATENCY_MARGIN_SECONDS = 1.5, 0.01
 _START_ROUND_TRIP_COUNT = 24  # A handshake and TCP's slow start take half of these.
 _MAX_ROUND_TRIP_SECONDS = 0.125  # If all peers are further away, their distance would limit the rate.
 _MIN_STALL_SECONDS = 0.05  # A shorter wait is the jitter of a healthy node.
+_MIN_STALLED_FRACTION = 0.35  # Of the window. One stall would dominate the few calls to a distant peer.
 _LOCAL_INTERVAL_SECONDS = 0.02
 _PROBED_ROLES = (ProcessRole.GATEWAY, ProcessRole.REGISTRY, ProcessRole.STORE)
+_LINK_RATE_LIFETIME_SECONDS = 3.0
 _BUSY_WINDOW_SECONDS, _BUSY_FRACTION = 0.1, 0.6
 _MIN_SECONDS = 1e-3  # The resolution of the event loop's clock.
 
@@ -92,6 +94,7 @@ class Trials:
         self._node = context.config.name
         self._loop = asyncio.get_running_loop()
         self._round_trip_seconds: dict[str, float] = {}  # The shortest so far, by store.
+        self._link_rates: dict[tuple[Resource, TrialLength], tuple[float, float]] = {}  # Time and rate.
         self._link_lock = asyncio.Lock()
         self._requested_trials: dict[Resource, asyncio.Task[float]] = {}
 
@@ -140,7 +143,10 @@ class Trials:
         return get_cpu_seconds() - start_seconds > _BUSY_FRACTION * (self._loop.time() - start_time)
 
     async def _measure_for_peer(self, peer: Peer, request: MeasureResource) -> float:
-        """Concurrent requests share one trial."""
+        """Concurrent requests share one trial. On saturated links, many nodes ask within seconds."""
+        sample_time, rate = self._link_rates.get((request.resource, request.length), (-math.inf, 0.0))
+        if self._loop.time() < sample_time + _LINK_RATE_LIFETIME_SECONDS:
+            return rate
         if request.resource in LINK_RESOURCES and await self.is_busy():
             raise RequestRefusedError(f"{self._context.process_name} is too busy to be a reference")
         trial = self._requested_trials.get(request.resource)
@@ -183,14 +189,15 @@ class Trials:
         new_peers = [peer for peer in far_peers if peer not in self._round_trip_seconds]
         await asyncio.gather(*(self._probe_process(peer, TrialLength.SCREENING) for peer in new_peers))
         round_trips = [self._round_trip_seconds.get(p, math.inf) if p in far_peers else 0.0 for p in peers]
-        if min(round_trips, default=math.inf) > _MAX_ROUND_TRIP_SECONDS:
+        if not (round_trips := [seconds for seconds in round_trips if seconds <= _MAX_ROUND_TRIP_SECONDS]):
             raise RequestRefusedError(f"no store is within {_MAX_ROUND_TRIP_SECONDS:g} s of {self._node}")
-        round_trip_seconds = min(statistics.median_high(round_trips), _MAX_ROUND_TRIP_SECONDS)
-        timeout_seconds = max(_TRANSFER_TIMEOUT_SECONDS[length], _START_ROUND_TRIP_COUNT * round_trip_seconds)
+        start_seconds = _START_ROUND_TRIP_COUNT * statistics.median_high(round_trips)
+        timeout_seconds = max(_TRANSFER_TIMEOUT_SECONDS[length], start_seconds)
         request = TransferBytes(bytes(TRIAL_TRANSFER_BYTES if resource == Resource.LINK else 0))
         meter = _RateMeter(TRIAL_TRANSFER_BYTES, _MIN_LINK_BYTES[length], SUFFICIENT_VALUES[resource])
         with self._open_channels(peers) as channels:
             await _fill_link(channels, request, meter.record_step, timeout_seconds)
+        self._link_rates[resource, length] = self._loop.time(), meter.compute_rate()
         return meter.compute_rate()
 
     @contextlib.contextmanager
@@ -233,12 +240,14 @@ class Trials:
         interval_seconds = _LOCAL_INTERVAL_SECONDS if is_local else _REMOTE_INTERVAL_SECONDS[length]
         latencies: list[float] = []
         idle_times: list[float] = []  # At each reply: the clock, less the CPU time of both processes.
-        peer_seconds = 0.0
+        peer_seconds, window_seconds = 0.0, _DELAY_WINDOW_SECONDS[length]
         try:
-            async with asyncio.timeout(_DELAY_WINDOW_SECONDS[length]):
+            async with asyncio.timeout(window_seconds) as window:
                 while True:
                     send_time = self._loop.time()
                     peer_seconds = await self._get_channel(name).start_call(GetCpuSeconds())
+                    if not latencies:  # The first call may include a handshake, and only starts the window.
+                        window.reschedule(self._loop.time() + window_seconds)
                     latencies.append(self._loop.time() - send_time)
                     idle_times.append(self._loop.time() - peer_seconds - get_own_seconds())
                     await asyncio.sleep(interval_seconds)
@@ -251,7 +260,9 @@ class Trials:
         end_time = self._loop.time() - peer_seconds - get_own_seconds()
         usual_seconds = interval_seconds + min(latencies)
         waits = [end - start - usual_seconds for start, end in itertools.pairwise([*idle_times, end_time])]
-        return sum(seconds for seconds in waits if seconds >= _MIN_STALL_SECONDS) / len(waits)
+        stall_seconds = sum(seconds for seconds in waits if seconds >= _MIN_STALL_SECONDS)
+        is_stalled = stall_seconds >= _MIN_STALLED_FRACTION * window_seconds
+        return stall_seconds / len(waits) if is_stalled else 0.0
 
 
 async def _fill_link(
@@ -289,7 +300,8 @@ async def _fill_link(
     for channel in channels:
         start_call(channel)
     try:
-        await asyncio.wait_for(finished.wait(), timeout_seconds)
+        async with asyncio.timeout(timeout_seconds):
+            await finished.wait()
     except TimeoutError:
         if not calls:
             raise RequestRefusedError("no peer of the trial accepts its transfers") from None
