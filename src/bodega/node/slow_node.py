@@ -41,6 +41,8 @@ _GATEWAY_TIMEOUT_SECONDS = 1.0
 _TRIAL_INTERVAL_SECONDS = 0.75  # While the node is avoided, until the trials agree.
 _CONFIRMED_INTERVAL_SECONDS = 4.0  # A trial costs CPU time, and fills a slow link.
 _BACKOFF_RANGE_SECONDS = (0.25, 8.0)  # After a trial that the node has passed.
+# Reports from this many nodes within the window end a backoff, but only once per interval.
+_MANY_REPORTER_COUNT, _REPORT_WINDOW_SECONDS, _EARLY_TRIAL_INTERVAL_SECONDS = 3, 1.0, 30.0
 _HOLD_RANGE_SECONDS = (10.0, 60.0)
 _CONFIRMED_HOLD_RANGE_SECONDS = (35.0, 560.0)  # A fault that comes and goes moves the load only once.
 RELAPSE_SECONDS = 30.0  # A verdict this soon after the last one continues its episode.
@@ -114,6 +116,9 @@ class SlowNodeCheck:
         self._trials = Trials(context)
         self._trial_count = 0
         self._has_lagged = asyncio.Event()
+        self._has_many_reports = asyncio.Event()
+        self._report_times: dict[str, float] = {}  # By node.
+        self._next_early_time = -math.inf
         self._episode = _Episode()
         self._references: dict[tuple[Resource, TrialLength], tuple[float, float]] = {}  # Time and value.
 
@@ -140,11 +145,25 @@ class SlowNodeCheck:
                 logger.info("this node is no longer avoided")
                 backoff_seconds = min_seconds
             self._has_lagged.clear()
-            await asyncio.sleep(backoff_seconds)
+            await self._wait_for_backoff(backoff_seconds)
             backoff_seconds = min(2 * backoff_seconds, max_seconds)
 
-    async def _record_lag(self, _peer: Peer, _request: ReportLag) -> None:
+    async def _wait_for_backoff(self, seconds: float) -> None:
+        """Single lags are common, and keep the backoff long. A real slowdown is reported by many nodes."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(seconds):
+                await asyncio.sleep(max(0.0, self._next_early_time - self._loop.time()))
+                self._has_many_reports.clear()
+                await self._has_many_reports.wait()
+                self._next_early_time = self._loop.time() + _EARLY_TRIAL_INTERVAL_SECONDS
+
+    async def _record_lag(self, peer: Peer, _request: ReportLag) -> None:
+        now = self._loop.time()
+        self._report_times = {n: t for n, t in self._report_times.items() if now - t < _REPORT_WINDOW_SECONDS}
+        self._report_times[peer.name] = now
         self._has_lagged.set()
+        if len(self._report_times) >= _MANY_REPORTER_COUNT:
+            self._has_many_reports.set()
 
     def _list_resources(self) -> list[Resource]:
         """Only stores are references, and other machines need less of the other resources."""
@@ -157,18 +176,16 @@ class SlowNodeCheck:
         if remaining_count < max(_MIN_PEER_COUNT, (len(peers) + 1) / 2):
             return None
         self._trial_count += 1
-        resources = self._list_resources()
-        if is_busy := await self._trials.is_busy():
-            # Transfers would add to its load. Its link is measured only if its peers are not busy.
-            resources = [resource for resource in resources if resource not in LINK_RESOURCES]
-        suspicions = await asyncio.gather(*map(self._screen_resource, resources))
-        candidates = sorted(zip(suspicions, resources, strict=True), reverse=True)
-        resources = [resource for suspicion, resource in candidates if suspicion > 1]
-        for resource in [resource for resource in resources if resource in LINK_RESOURCES][1:]:
-            resources.remove(resource)  # The worse direction decides.
-        if is_busy and Resource.LINK in self._list_resources():
-            resources.append(Resource.LINK)
-        # The worst comes first. Each is measured alone, because a trial of one resource disturbs the others.
+        is_busy, resources = await self._trials.is_busy(), self._list_resources()
+        # Transfers would add to a busy process's load. Its link is measured only if its peers are not busy.
+        screened = [resource for resource in resources if not (is_busy and resource in LINK_RESOURCES)]
+        suspicions = dict.fromkeys(resources, math.inf)
+        suspicions.update(
+            zip(screened, await asyncio.gather(*map(self._screen_resource, screened)), strict=True)
+        )
+        better_direction = min(reversed(LINK_RESOURCES), key=lambda resource: suspicions.get(resource, 0.0))
+        # Each is measured alone, because a trial of one resource disturbs the others.
+        resources = [r for r in resources if suspicions[r] > 1 and r != better_direction]
         for resource in resources:
             try:
                 if slowdown := await self._run_trial(resource, TrialLength.SHORT, is_busy):
@@ -213,10 +230,9 @@ class SlowNodeCheck:
         ):
             # A stall of shared hardware must show on both sides, so they measure at the same time. Transfers
             # do not, because they would compete for the same peers.
+            reference = self._fetch_reference(resource, length, _FIRST_RATIO * value)
             repetitions = [self._trials.measure_resource(resource, length)] if is_repeated else []
-            calls = [
-                asyncio.ensure_future(c) for c in (self._fetch_reference(resource, length), *repetitions)
-            ]
+            calls = [asyncio.ensure_future(c) for c in (reference, *repetitions)]
             try:
                 reference_value, *values = await asyncio.gather(*calls)
             finally:
@@ -230,11 +246,13 @@ class SlowNodeCheck:
         sample_time, value = self._references.get((resource, length), (-math.inf, 0.0))
         return value if self._loop.time() < sample_time + _REFERENCE_LIFETIME_SECONDS[length] else None
 
-    async def _fetch_reference(self, resource: Resource, length: TrialLength) -> float:
+    async def _fetch_reference(
+        self, resource: Resource, length: TrialLength, target_rate: float = 0.0
+    ) -> float:
         """Let three nodes of any zones measure themselves, and return the worse of the first two results."""
         router, peers = self._router, self._trials.rank_peers()
         router.runtime.random.shuffle(peers)
-        request = MeasureResource(resource, length)
+        request = MeasureResource(resource, length, target_rate)
         # These calls bypass the failure detector, which would abort them behind a saturated link.
         calls = [
             router.get_channel(peer).start_call(request, _REFERENCE_TIMEOUT_SECONDS)

@@ -47,7 +47,7 @@ _MIN_LINK_BYTES = (2 * 2**20, 8 * 2**20, 16 * 2**20)
 _MIN_DISK_BYTES = (8 * 2**20, 8 * 2**20, 64 * 2**20)  # An idle disk's throttle lets a second's bytes pass.
 _DELAY_WINDOW_SECONDS = (0.5, 0.5, 1.0)
 _REMOTE_INTERVAL_SECONDS = (0.005, 0.002, 0.002)  # A loss of 5% needs dozens of calls to show.
-_CPU_WORK = ((2, 0.012), (4, 0.05), (4, 0.1))  # The thread count, and the CPU seconds of each.
+_CPU_WORK = ((2, 0.01, 0.1), (4, 0.05, 0.2), (4, 0.1, 0.4))  # Threads, CPU seconds of each, and timeout.
 
 _MAX_WINDOW_CALL_COUNT = 32  # To one peer.
 _MAX_LATENCY_RATIO, _LATENCY_MARGIN_SECONDS = 1.5, 0.01
@@ -79,8 +79,8 @@ class _RateMeter:
 
     def compute_rate(self) -> float:
         """The step that is still running gives an upper bound."""
-        # Steps that end together have waited together, so the half starts at the last of them.
-        middle_time = self._times[(len(self._times) - 1) // 2]
+        # Replies may arrive in a bunch, so the half also covers at least half of the time.
+        middle_time = min(self._times[(len(self._times) - 1) // 2], (self._times[0] + self._times[-1]) / 2)
         step_count = len(self._times) - bisect.bisect_right(self._times, middle_time)
         max_rate = (step_count + 1) / max(self._loop.time() - middle_time, _MIN_SECONDS)
         rate = step_count / max(self._times[-1] - middle_time, _MIN_SECONDS) if step_count else math.inf
@@ -117,7 +117,7 @@ class Trials:
         return list(stores_by_node.values())
 
     async def measure_resource(
-        self, resource: Resource, length: TrialLength, excluded_node: str = ""
+        self, resource: Resource, length: TrialLength, excluded_node: str = "", target_rate: float = 0.0
     ) -> float:
         """Return a value in the unit of `resource`, or raise a BodegaError if there is no result."""
         peers = self.rank_peers(excluded_node)[:_PEER_COUNT]
@@ -128,7 +128,7 @@ class Trials:
                 return await self._context.runtime.processor.measure_core_count(*_CPU_WORK[length])
             case Resource.LINK | Resource.INBOUND_LINK:
                 async with self._link_lock:
-                    return await self._measure_link(resource, peers, length)
+                    return await self._measure_link(resource, peers, length, target_rate)
             case Resource.DISK:
                 stores = self._router.topology.node_stores.get(self._node, ())
                 return min([await self._measure_disk(store, length) for store in stores], default=math.inf)
@@ -145,13 +145,18 @@ class Trials:
     async def _measure_for_peer(self, peer: Peer, request: MeasureResource) -> float:
         """Concurrent requests share one trial. On saturated links, many nodes ask within seconds."""
         sample_time, rate = self._link_rates.get((request.resource, request.length), (-math.inf, 0.0))
-        if self._loop.time() < sample_time + _LINK_RATE_LIFETIME_SECONDS:
+        if (
+            self._loop.time() < sample_time + _LINK_RATE_LIFETIME_SECONDS
+            and rate < SUFFICIENT_VALUES[Resource.LINK]
+        ):
             return rate
         if request.resource in LINK_RESOURCES and await self.is_busy():
             raise RequestRefusedError(f"{self._context.process_name} is too busy to be a reference")
         trial = self._requested_trials.get(request.resource)
         if trial is None or trial.done():
-            measurement = self.measure_resource(request.resource, request.length, peer.name)
+            measurement = self.measure_resource(
+                request.resource, request.length, peer.name, request.target_rate
+            )
             trial = self._requested_trials[request.resource] = self._router.start_background_task(measurement)
             trial.add_done_callback(lambda task: cancel_futures([task]))
         return await asyncio.shield(trial)
@@ -183,7 +188,9 @@ class Trials:
                         break
         return meter.compute_rate()
 
-    async def _measure_link(self, resource: Resource, peers: list[str], length: TrialLength) -> float:
+    async def _measure_link(
+        self, resource: Resource, peers: list[str], length: TrialLength, target_rate: float
+    ) -> float:
         """Return the rate to or from all `peers` together."""
         far_peers = [peer for peer in peers if not self._is_near(peer)]
         new_peers = [peer for peer in far_peers if peer not in self._round_trip_seconds]
@@ -194,7 +201,9 @@ class Trials:
         start_seconds = _START_ROUND_TRIP_COUNT * statistics.median_high(round_trips)
         timeout_seconds = max(_TRANSFER_TIMEOUT_SECONDS[length], start_seconds)
         request = TransferBytes(bytes(TRIAL_TRANSFER_BYTES if resource == Resource.LINK else 0))
-        meter = _RateMeter(TRIAL_TRANSFER_BYTES, _MIN_LINK_BYTES[length], SUFFICIENT_VALUES[resource])
+        meter = _RateMeter(
+            TRIAL_TRANSFER_BYTES, _MIN_LINK_BYTES[length], max(target_rate, SUFFICIENT_VALUES[resource])
+        )
         with self._open_channels(peers) as channels:
             await _fill_link(channels, request, meter.record_step, timeout_seconds)
         self._link_rates[resource, length] = self._loop.time(), meter.compute_rate()

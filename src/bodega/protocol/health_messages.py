@@ -44,13 +44,13 @@ class GetSyncSeconds(Request[float]):
 
 
 class Resource(enum.StrEnum):
-    """What a trial measures. Except for DELAY, a higher value is better."""
+    """What a trial measures, the quickest first. Except for DELAY, a higher value is better."""
 
     CPU = "cpu"  # In cores, up to 4.
+    DELAY = "delay"  # The mean seconds for which a small request stalls, as after a lost packet or a pause.
+    DISK = "disk"  # In bytes per second.
     LINK = "link"  # In bytes sent per second. It includes the CPU time that a transfer needs.
     INBOUND_LINK = "inbound_link"  # The same for received bytes.
-    DISK = "disk"  # In bytes per second.
-    DELAY = "delay"  # The mean seconds for which a small request stalls, as after a lost packet or a pause.
 
 
 LINK_RESOURCES = (Resource.LINK, Resource.INBOUND_LINK)
@@ -89,6 +89,7 @@ class MeasureResource(Request[float]):
     roles = NODES | GATEWAYS
     resource: Resource
     length: TrialLength
+    target_rate: float = 0.0  # A trial of the link ends early only once it has reached this, too.
 
 
 class GetCpuSeconds(Request[float]):

@@ -26,6 +26,7 @@ _LOW_DISK_BYTES = 2**30
 _MAX_AGGREGATION_LAG_SECONDS = 30
 _RENEWAL_NOTICE = datetime.timedelta(days=60)
 _MAX_LISTED_NAME_COUNT = 8
+_STALLED_SYNC_SECONDS = 1.0
 # Metric -> the least value that is a problem, its least ratio to the other nodes' median, and its texts.
 # Load alone raises both metrics, and removing a node would add to the others' load.
 _SLOW_NODE_METRICS = {
@@ -513,6 +514,11 @@ class Diagnosis:
     def _check_slow_nodes(self, named_nodes: Collection[str]) -> Iterator[Problem]:
         """Compare each node with the servers: the other nodes sync too rarely to be a baseline."""
         servers = {p.node for p in self._topology.processes.values() if p.role in _STATEFUL_ROLES}
+        tried_nodes = {  # A trial of the disk tells a slow one from a busy one.
+            node
+            for node, stores in self._topology.node_stores.items()
+            if (status := self._poll.statuses.get(stores[0])) and status.cluster_version >= CLUSTER_VERSION_6
+        }
         # Busy links between sites retransmit a tenth of their segments at times, so the rate is not enough.
         # A release with trials names its own slowdown, and an earlier one only reports a defect.
         lossy_nodes = {
@@ -536,9 +542,11 @@ class Diagnosis:
                 ):
                     slow_nodes.append(node)
             for node in slow_nodes:
-                if node in named_nodes or (
-                    metric_name == "tcp_retransmitted_fraction" and node not in lossy_nodes
-                ):
+                if metric_name == "tcp_retransmitted_fraction":
+                    is_confirmed = node in lossy_nodes
+                else:
+                    is_confirmed = node not in tried_nodes or values[node] >= _STALLED_SYNC_SECONDS
+                if node in named_nodes or not is_confirmed:
                     continue
                 action = remedy.format(path=self._path, node=node)
                 if 2 * len(servers.intersection(slow_nodes)) >= len(servers):

@@ -13,6 +13,8 @@ class SimulatedProcessor(Processor):
     def get_cpu_seconds(self) -> float:
         return self._loop.cpu_seconds
 
-    async def measure_core_count(self, thread_count: int, cpu_seconds: float) -> float:
-        await asyncio.sleep(cpu_seconds / self._loop.core_fraction)
+    async def measure_core_count(
+        self, thread_count: int, cpu_seconds: float, timeout_seconds: float
+    ) -> float:
+        await asyncio.sleep(min(timeout_seconds, cpu_seconds / self._loop.core_fraction))
         return thread_count * self._loop.core_fraction
