@@ -1,6 +1,7 @@
 """A server process's part in finding slow nodes, about which slow_node.py decides."""
 
 import asyncio
+import itertools
 import math
 
 from bodega.protocol.errors import AccessDeniedError
@@ -13,6 +14,8 @@ from bodega.transport.service import ServiceContext
 _MIN_REPORT_INTERVAL_SECONDS = 0.5  # To one node.
 # The first of these that a node has runs its trials. Key services have none.
 _TESTER_ROLES = (ProcessRole.STORE, ProcessRole.REGISTRY, ProcessRole.GATEWAY, ProcessRole.AGGREGATOR)
+_TIMER_INTERVAL_SECONDS = (0.61, 0.83, 0.72)  # They differ, so that no periodic pause avoids them all.
+_MAX_TIMER_LAG_SECONDS = 0.06
 _DEFECT_SOURCE = "trial"
 
 
@@ -23,6 +26,15 @@ class LagReporter:
         self._report_times: dict[str, float] = {}  # By node.
         self._defect_end_time = -math.inf
         self._defect_timer: asyncio.TimerHandle | None = None
+
+    async def watch_event_loop(self) -> None:
+        """For a gateway, because only members time their calls to it."""
+        loop = asyncio.get_running_loop()
+        for seconds in itertools.cycle(_TIMER_INTERVAL_SECONDS):
+            due_time = loop.time() + seconds
+            await asyncio.sleep(seconds)
+            if loop.time() - due_time > _MAX_TIMER_LAG_SECONDS:
+                self.report_lag()
 
     def report_lag(self, process_name: str | None = None) -> None:
         """Start a trial of the node of `process_name`, or of this one."""

@@ -107,7 +107,7 @@ class ServerProcess:
         self.registry = cast("RegistryService", self.service) if info.role == ProcessRole.REGISTRY else None
         self._self_check = SelfCheck(self.context, lambda: self.rpc_server)
         self._retransmissions = RetransmissionMeter(router, info, lambda: self.rpc_server)
-        lag_reporter = LagReporter(self.context)
+        self._lag_reporter = lag_reporter = LagReporter(self.context)
         router.progress.on_overdue = router.health.on_delay = lag_reporter.report_lag
         self._slow_node_check = SlowNodeCheck(self.context)
         service_handlers = self.service.get_handlers()
@@ -162,6 +162,8 @@ class ServerProcess:
                 tasks.create_task(self._retransmissions.run())
                 tasks.create_task(self._slow_node_check.run())
                 tasks.create_task(self._publish_reports())
+                if self.info.role == ProcessRole.GATEWAY:
+                    tasks.create_task(self._lag_reporter.watch_event_loop())
                 if self.info.role in (ProcessRole.STORE, ProcessRole.AGGREGATOR):
                     tasks.create_task(follow_gateway_reports(router, self.info))
         finally:

@@ -55,8 +55,11 @@ class Slowdown(NamedTuple):
     reference_value: float
 
 
-def _is_worse(resource: Resource, value: float, reference_value: float, ratio: float = 1.0) -> bool:
-    return value > ratio * reference_value if resource == Resource.DELAY else ratio * value < reference_value
+def _may_be_slow(resource: Resource, value: float, reference_value: float | None, ratio: float) -> bool:
+    """Tell whether `value` is insufficient, and `ratio` times worse than a known `reference_value`."""
+    if resource == Resource.DELAY:
+        return value > max(SUFFICIENT_VALUES[resource], ratio * (reference_value or 0.0))
+    return value < min(SUFFICIENT_VALUES[resource], (reference_value or math.inf) / ratio)
 
 
 class _Episode:
@@ -176,70 +179,70 @@ class SlowNodeCheck:
         if remaining_count < max(_MIN_PEER_COUNT, (len(peers) + 1) / 2):
             return None
         self._trial_count += 1
-        is_busy, resources = await self._trials.is_busy(), self._list_resources()
-        # Transfers would add to a busy process's load. Its link is measured only if its peers are not busy.
-        screened = [resource for resource in resources if not (is_busy and resource in LINK_RESOURCES)]
-        suspicions = dict.fromkeys(resources, math.inf)
-        suspicions.update(
-            zip(screened, await asyncio.gather(*map(self._screen_resource, screened)), strict=True)
+        resources = self._list_resources()
+        # Transfers come last, because their queues would look like a delay.
+        slowdown = await self._try_resources([r for r in resources if r not in LINK_RESOURCES])
+        if slowdown is not None or Resource.LINK not in resources:
+            return slowdown
+        if not await self._trials.is_busy():
+            return await self._try_resources(list(LINK_RESOURCES))
+        try:  # Busy peers refuse, so an overload of all nodes costs no transfer.
+            await self._fetch_reference(Resource.LINK, TrialLength.SHORT)
+            return await self._run_trial(Resource.LINK, TrialLength.SHORT)
+        except BodegaError:
+            return None
+
+    async def _try_resources(self, resources: list[Resource]) -> Slowdown | None:
+        """Screen them together, and measure each suspect alone. Of a link, that is the worse direction."""
+        values = dict(
+            zip(resources, await asyncio.gather(*map(self._screen_resource, resources)), strict=True)
         )
-        better_direction = min(reversed(LINK_RESOURCES), key=lambda resource: suspicions.get(resource, 0.0))
-        # Each is measured alone, because a trial of one resource disturbs the others.
-        resources = [r for r in resources if suspicions[r] > 1 and r != better_direction]
-        for resource in resources:
+        suspects = [(resource, value) for resource, value in values.items() if value is not None]
+        if resources[0] in LINK_RESOURCES:
+            suspects = sorted(suspects, key=lambda suspect: suspect[1])[:1]
+        for resource, value in suspects:
             try:
-                if slowdown := await self._run_trial(resource, TrialLength.SHORT, is_busy):
+                # The screening of a delay is as long as its trial, and counts as the first measurement.
+                first_value = value if resource == Resource.DELAY else None
+                if slowdown := await self._run_trial(resource, TrialLength.SHORT, first_value):
                     return slowdown
             except BodegaError as error:
                 logger.debug("a trial of %s has no result: %s", resource, error)
         return None
 
-    async def _screen_resource(self, resource: Resource) -> float:
-        """Return how many times worse than sufficient it is, or 0 if the peers were recently no better."""
+    async def _screen_resource(self, resource: Resource) -> float | None:
+        """Return None if the value is sufficient, or if the peers were recently not much better."""
         try:
             value = await self._trials.measure_resource(resource, TrialLength.SCREENING)
         except BodegaError:
-            return 0.0
+            return None
         reference_value = self._get_recent_reference(resource, TrialLength.SHORT)
-        if reference_value is not None and not _is_worse(resource, value, reference_value, _LATER_RATIO):
-            return 0.0
-        ratio = value / SUFFICIENT_VALUES[resource]
-        return ratio if resource == Resource.DELAY else 1 / ratio
+        return value if _may_be_slow(resource, value, reference_value, _LATER_RATIO) else None
 
     async def _run_trial(
-        self, resource: Resource, length: TrialLength, is_busy: bool = False
+        self, resource: Resource, length: TrialLength, value: float | None = None
     ) -> Slowdown | None:
-        """A first verdict needs a new reference, because the cause may be a load on all nodes.
-
-        A busy process asks for it first. The peers refuse if they are busy too, which then costs no transfer.
-        """
-        is_first, start_time = length == TrialLength.SHORT, self._loop.time()
+        """An old reference can acquit a node. A first verdict needs a new one, as a load may be on all."""
+        is_first = length == TrialLength.SHORT
         ratio = _FIRST_RATIO if is_first and resource != Resource.CPU else _LATER_RATIO
-        is_repeated = is_first and resource not in LINK_RESOURCES
-        if is_busy and resource in LINK_RESOURCES:
-            await self._fetch_reference(resource, length)
-        value = await self._trials.measure_resource(resource, length)
+        if value is None:
+            value = await self._trials.measure_resource(resource, length)
         logger.debug("a %s trial of %s has measured %.4g", length.name, resource, value)
-        if not _is_worse(resource, value, SUFFICIENT_VALUES[resource]):
-            return None
         reference_value = self._get_recent_reference(resource, length)
-        if reference_value is None or (
-            is_first
-            and self._references[resource, length][0] < start_time
-            and _is_worse(resource, value, reference_value, ratio)
-        ):
-            # A stall of shared hardware must show on both sides, so they measure at the same time. Transfers
-            # do not, because they would compete for the same peers.
-            reference = self._fetch_reference(resource, length, _FIRST_RATIO * value)
-            repetitions = [self._trials.measure_resource(resource, length)] if is_repeated else []
-            calls = [asyncio.ensure_future(c) for c in (reference, *repetitions)]
+        if not _may_be_slow(resource, value, reference_value, ratio):
+            return None
+        if reference_value is None or is_first:
+            calls = [asyncio.create_task(self._fetch_reference(resource, length, _FIRST_RATIO * value))]
+            # A stall of shared hardware must show on both sides, so this node measures again meanwhile.
+            # Transfers would compete for the same peers.
+            if is_first and resource not in LINK_RESOURCES:
+                calls.append(asyncio.create_task(self._trials.measure_resource(resource, length)))
             try:
                 reference_value, *values = await asyncio.gather(*calls)
             finally:
                 cancel_futures(calls)
             value = (min if resource == Resource.DELAY else max)([value, *values])
-        limits = (SUFFICIENT_VALUES[resource], 1.0), (reference_value, ratio)
-        is_slow = all(_is_worse(resource, value, *limit) for limit in limits)
+        is_slow = _may_be_slow(resource, value, reference_value, ratio)
         return Slowdown(resource, value, reference_value) if is_slow else None
 
     def _get_recent_reference(self, resource: Resource, length: TrialLength) -> float | None:

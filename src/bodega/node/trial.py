@@ -55,6 +55,7 @@ _START_ROUND_TRIP_COUNT = 24  # A handshake and TCP's slow start take half of th
 _MAX_ROUND_TRIP_SECONDS = 0.125  # If all peers are further away, their distance would limit the rate.
 _MIN_STALL_SECONDS = 0.05  # A shorter wait is the jitter of a healthy node.
 _MIN_STALLED_FRACTION = 0.35  # Of the window. One stall would dominate the few calls to a distant peer.
+_FIRST_REPLY_SECONDS = 0.8  # It allows for two retransmissions.
 _LOCAL_INTERVAL_SECONDS = 0.02
 _PROBED_ROLES = (ProcessRole.GATEWAY, ProcessRole.REGISTRY, ProcessRole.STORE)
 _LINK_RATE_LIFETIME_SECONDS = 3.0
@@ -251,7 +252,7 @@ class Trials:
         idle_times: list[float] = []  # At each reply: the clock, less the CPU time of both processes.
         peer_seconds, window_seconds = 0.0, _DELAY_WINDOW_SECONDS[length]
         try:
-            async with asyncio.timeout(window_seconds) as window:
+            async with asyncio.timeout(window_seconds if is_local else _FIRST_REPLY_SECONDS) as window:
                 while True:
                     send_time = self._loop.time()
                     peer_seconds = await self._get_channel(name).start_call(GetCpuSeconds())

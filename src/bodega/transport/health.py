@@ -23,7 +23,6 @@ _MAX_REFUSAL_AGE_SECONDS = 1.0  # An upload names a store that has refused it as
 _PING_TIMEOUT_RANGE_SECONDS = (0.5, 4.0)
 _ITERATIONS_PER_CONNECTION = 8  # Of the event loop, until it has seen a TCP connection accepted.
 _MAX_LOCAL_DELAY_SECONDS = 3.0
-_MIN_REPORTED_LAG_SECONDS = 0.05
 
 
 def find_suspect_zones(suspects: Iterable[ProcessInfo]) -> set[str]:
@@ -58,8 +57,6 @@ class HealthTable:
         self.local_delay_seconds = min(
             _ITERATIONS_PER_CONNECTION * max(0.0, sustained_seconds), _MAX_LOCAL_DELAY_SECONDS
         )
-        if sustained_seconds >= _MIN_REPORTED_LAG_SECONDS:
-            self.on_delay(None)
 
     def record_reply(self, name: str, latency_seconds: float) -> None:
         min_seconds, max_seconds = _PING_TIMEOUT_RANGE_SECONDS
