@@ -5,6 +5,8 @@ Replication kept a peer for as long as it progressed at all, and the detectors e
 
 **The limit.** Eight servers have room for the ninth's work, so a steady fault need cost nothing. What remains is its onset: a transfer that has begun at the slow server loses the time until it moves.
 
+The trials below have since been [replaced](trials-of-a-node.md), together with the check of retransmissions. Racing is unchanged.
+
 ## Design
 
 Downloads are 98% of the members' bytes, and a member makes one per task. So it has nothing to compare a server with, and its own link is usually the bottleneck. Servers exchange copies and fold reads all the time. They therefore measure, and members only follow the defect reports that 0.6.0 already obeys.

@@ -22,6 +22,7 @@ from tests.simulation.test_slow_stores import (
     list_named_nodes,
     list_servers,
     run_at_store,
+    run_transfers,
     start_trial,
 )
 from tests.simulation.test_store_scenarios import check_scenario
@@ -53,9 +54,9 @@ async def report_lags(cluster, nodes):
         await asyncio.sleep(1)
 
 
-async def pause_repeatedly(servers):
+async def pause_repeatedly(servers, pause_seconds=0.4, run_seconds=0.1):
     try:
-        for is_paused, seconds in itertools.cycle([(True, 0.4), (False, 0.1)]):
+        for is_paused, seconds in itertools.cycle([(True, pause_seconds), (False, run_seconds)]):
             for server in servers:
                 server.set_paused(is_paused)
             await asyncio.sleep(seconds)
@@ -206,3 +207,30 @@ def test_process_takes_a_defect_only_from_its_own_node():
             )
 
     check_scenario(scenario, msgspec.structs.replace(SHAPE, node_count=3))
+
+
+_LONG_CYCLE = pytest.mark.xfail(raises=AssertionError, reason="K926: a trial fits between two pauses")
+
+
+@pytest.mark.parametrize(
+    ("pause_seconds", "run_seconds"), [(0.15, 0.1), (1.0, 0.3), pytest.param(2.0, 2.0, marks=_LONG_CYCLE)]
+)
+def test_server_with_other_pauses_is_avoided(pause_seconds, run_seconds):
+    async def scenario(cluster, _):
+        pauses = pause_repeatedly(cluster.get_node_servers(VICTIM), pause_seconds, run_seconds)
+        async with run_in_background(pauses):
+            await cluster.wait_until(lambda: list_defective_nodes(cluster) == [VICTIM], 15)
+
+    check_scenario(scenario, SHAPE)
+
+
+def test_link_of_one_megabit_delays_no_transfer_for_three_seconds():
+    async def scenario(cluster, _):
+        async with run_transfers(cluster) as samples:
+            await asyncio.sleep(2)
+            limit_link(cluster, VICTIM, 125_000)
+            await asyncio.sleep(10)
+            limit_link(cluster, VICTIM, float("inf"))
+        assert max(seconds for _, seconds in samples) < 3
+
+    check_scenario(scenario, SHAPE)

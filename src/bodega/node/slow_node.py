@@ -12,7 +12,7 @@ import math
 from typing import NamedTuple
 
 from bodega.node.trial import SUFFICIENT_VALUES, Trials
-from bodega.protocol.errors import BodegaError, OutcomeUnknownError, RequestRefusedError
+from bodega.protocol.errors import BodegaError, OutcomeUnknownError
 from bodega.protocol.health_messages import (
     LINK_RESOURCES,
     SLOWDOWN_METRICS,
@@ -179,36 +179,43 @@ class SlowNodeCheck:
         if remaining_count < max(_MIN_PEER_COUNT, (len(peers) + 1) / 2):
             return None
         self._trial_count += 1
-        resources = self._list_resources()
-        # Transfers come last, because their queues would look like a delay.
-        slowdown = await self._try_resources([r for r in resources if r not in LINK_RESOURCES])
-        if slowdown is not None or Resource.LINK not in resources:
-            return slowdown
-        if not await self._trials.is_busy():
-            return await self._try_resources(list(LINK_RESOURCES))
-        try:  # Busy peers refuse, so an overload of all nodes costs no transfer.
-            await self._fetch_reference(Resource.LINK, TrialLength.SHORT)
-            return await self._run_trial(Resource.LINK, TrialLength.SHORT)
-        except BodegaError:
+        resources = [resource for resource in self._list_resources() if resource not in LINK_RESOURCES]
+        link_screening = asyncio.create_task(self._screen_link())
+        try:
+            values = await asyncio.gather(*map(self._screen_resource, resources))
+            for resource, value in zip(resources, values, strict=True):
+                if value is not None:
+                    if resource == Resource.DELAY:
+                        link_screening.cancel()  # Its queues would look like a delay.
+                    # The screening of a delay is as long as its trial, and counts as the first measurement.
+                    if slowdown := await self._try_resource(
+                        resource, value if resource == Resource.DELAY else None
+                    ):
+                        return slowdown
+            direction = await (self._screen_link() if link_screening.cancelling() else link_screening)
+            return await self._try_resource(direction) if direction else None
+        finally:
+            cancel_futures([link_screening])
+
+    async def _try_resource(self, resource: Resource, value: float | None = None) -> Slowdown | None:
+        try:
+            return await self._run_trial(resource, TrialLength.SHORT, value)
+        except BodegaError as error:
+            logger.debug("a trial of %s has no result: %s", resource, error)
             return None
 
-    async def _try_resources(self, resources: list[Resource]) -> Slowdown | None:
-        """Screen them together, and measure each suspect alone. Of a link, that is the worse direction."""
-        values = dict(
-            zip(resources, await asyncio.gather(*map(self._screen_resource, resources)), strict=True)
-        )
-        suspects = [(resource, value) for resource, value in values.items() if value is not None]
-        if resources[0] in LINK_RESOURCES:
-            suspects = sorted(suspects, key=lambda suspect: suspect[1])[:1]
-        for resource, value in suspects:
-            try:
-                # The screening of a delay is as long as its trial, and counts as the first measurement.
-                first_value = value if resource == Resource.DELAY else None
-                if slowdown := await self._run_trial(resource, TrialLength.SHORT, first_value):
-                    return slowdown
-            except BodegaError as error:
-                logger.debug("a trial of %s has no result: %s", resource, error)
-        return None
+    async def _screen_link(self) -> Resource | None:
+        """Return the worse direction, unless both pass."""
+        if Resource.LINK not in self._list_resources():
+            return None
+        if await self._trials.is_busy():
+            try:  # Busy peers refuse, so an overload of all nodes costs no transfer.
+                await self._fetch_reference(Resource.LINK, TrialLength.SHORT)
+            except BodegaError:
+                return None
+            return Resource.LINK
+        rates = [(await self._screen_resource(resource), resource) for resource in LINK_RESOURCES]
+        return min((pair for pair in rates if pair[0] is not None), default=(None, None))[1]
 
     async def _screen_resource(self, resource: Resource) -> float | None:
         """Return None if the value is sufficient, or if the peers were recently not much better."""
@@ -242,6 +249,10 @@ class SlowNodeCheck:
             finally:
                 cancel_futures(calls)
             value = (min if resource == Resource.DELAY else max)([value, *values])
+        is_noisy = is_first and resource in LINK_RESOURCES and reference_value < SUFFICIENT_VALUES[resource]
+        if is_noisy and _may_be_slow(resource, value, reference_value, ratio):
+            # Among saturated nodes, one node's rates vary tenfold.
+            value = max(value, await self._trials.measure_resource(resource, length))
         is_slow = _may_be_slow(resource, value, reference_value, ratio)
         return Slowdown(resource, value, reference_value) if is_slow else None
 
@@ -275,6 +286,8 @@ class SlowNodeCheck:
         value = max(values) if resource == Resource.DELAY else min(values)
         logger.debug("the peers have measured %s", values)
         self._references[resource, length] = self._loop.time(), value
+        if resource in LINK_RESOURCES:  # Behind a very slow link, the next request may time out.
+            self._references[resource, TrialLength.LONG] = self._loop.time(), value
         return value
 
     async def _avoid_node_while_slow(self, slowdown: Slowdown) -> None:
@@ -309,8 +322,6 @@ class SlowNodeCheck:
 
         Without its load, a node may show the same fault in another resource: a narrow link has no queue then.
         """
-        if sum(not self._router.health.has_failed(p) for p in self._trials.rank_peers()) < _MIN_PEER_COUNT:
-            raise RequestRefusedError(f"a trial needs stores on {_MIN_PEER_COUNT} other nodes")
         self._trial_count += 1
         resources = sorted(self._list_resources(), key=lambda r: r != last_resource)
         for resource in resources:

@@ -53,6 +53,7 @@ _MAX_WINDOW_CALL_COUNT = 32  # To one peer.
 _MAX_LATENCY_RATIO, _LATENCY_MARGIN_SECONDS = 1.5, 0.01
 _START_ROUND_TRIP_COUNT = 24  # A handshake and TCP's slow start take half of these.
 _MAX_ROUND_TRIP_SECONDS = 0.125  # If all peers are further away, their distance would limit the rate.
+_ROUND_TRIP_TIMEOUT_SECONDS = 4 * _MAX_ROUND_TRIP_SECONDS
 _MIN_STALL_SECONDS = 0.05  # A shorter wait is the jitter of a healthy node.
 _MIN_STALLED_FRACTION = 0.35  # Of the window. One stall would dominate the few calls to a distant peer.
 _FIRST_REPLY_SECONDS = 0.8  # It allows for two retransmissions.
@@ -83,6 +84,7 @@ class _RateMeter:
         # Replies may arrive in a bunch, so the half also covers at least half of the time.
         middle_time = min(self._times[(len(self._times) - 1) // 2], (self._times[0] + self._times[-1]) / 2)
         step_count = len(self._times) - bisect.bisect_right(self._times, middle_time)
+        middle_time = self._times[-step_count - 1]
         max_rate = (step_count + 1) / max(self._loop.time() - middle_time, _MIN_SECONDS)
         rate = step_count / max(self._times[-1] - middle_time, _MIN_SECONDS) if step_count else math.inf
         return self._step_byte_count * min(rate, max_rate)
@@ -132,7 +134,10 @@ class Trials:
                     return await self._measure_link(resource, peers, length, target_rate)
             case Resource.DISK:
                 stores = self._router.topology.node_stores.get(self._node, ())
-                return min([await self._measure_disk(store, length) for store in stores], default=math.inf)
+                return min(
+                    [await self._measure_disk(store, length, target_rate) for store in stores],
+                    default=math.inf,
+                )
             case Resource.DELAY:
                 return await self._measure_delay(peers, length)
 
@@ -145,14 +150,14 @@ class Trials:
 
     async def _measure_for_peer(self, peer: Peer, request: MeasureResource) -> float:
         """Concurrent requests share one trial. On saturated links, many nodes ask within seconds."""
+        if request.resource in LINK_RESOURCES and await self.is_busy():
+            raise RequestRefusedError(f"{self._context.process_name} is too busy to be a reference")
         sample_time, rate = self._link_rates.get((request.resource, request.length), (-math.inf, 0.0))
         if (
             self._loop.time() < sample_time + _LINK_RATE_LIFETIME_SECONDS
             and rate < SUFFICIENT_VALUES[Resource.LINK]
         ):
             return rate
-        if request.resource in LINK_RESOURCES and await self.is_busy():
-            raise RequestRefusedError(f"{self._context.process_name} is too busy to be a reference")
         trial = self._requested_trials.get(request.resource)
         if trial is None or trial.done():
             measurement = self.measure_resource(
@@ -179,8 +184,10 @@ class Trials:
             raise RequestRefusedError(f"{process_name} is not in the cluster")
         return self._router.get_channel(process_name)
 
-    async def _measure_disk(self, store: str, length: TrialLength) -> float:
-        meter = _RateMeter(TRIAL_WRITE_BYTES, _MIN_DISK_BYTES[length], SUFFICIENT_VALUES[Resource.DISK])
+    async def _measure_disk(self, store: str, length: TrialLength, target_rate: float) -> float:
+        meter = _RateMeter(
+            TRIAL_WRITE_BYTES, _MIN_DISK_BYTES[length], max(target_rate, SUFFICIENT_VALUES[Resource.DISK])
+        )
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_TRANSFER_TIMEOUT_SECONDS[length]):
                 while True:
@@ -195,7 +202,7 @@ class Trials:
         """Return the rate to or from all `peers` together."""
         far_peers = [peer for peer in peers if not self._is_near(peer)]
         new_peers = [peer for peer in far_peers if peer not in self._round_trip_seconds]
-        await asyncio.gather(*(self._probe_process(peer, TrialLength.SCREENING) for peer in new_peers))
+        await asyncio.gather(*map(self._measure_round_trip, new_peers))
         round_trips = [self._round_trip_seconds.get(p, math.inf) if p in far_peers else 0.0 for p in peers]
         if not (round_trips := [seconds for seconds in round_trips if seconds <= _MAX_ROUND_TRIP_SECONDS]):
             raise RequestRefusedError(f"no store is within {_MAX_ROUND_TRIP_SECONDS:g} s of {self._node}")
@@ -209,6 +216,17 @@ class Trials:
             await _fill_link(channels, request, meter.record_step, timeout_seconds)
         self._link_rates[resource, length] = self._loop.time(), meter.compute_rate()
         return meter.compute_rate()
+
+    async def _measure_round_trip(self, store: str) -> None:
+        with contextlib.suppress(BodegaError, TimeoutError):
+            async with asyncio.timeout(_ROUND_TRIP_TIMEOUT_SECONDS):
+                for _ in range(2):  # The first may wait for a handshake.
+                    start_time = self._loop.time()
+                    await self._get_channel(store).start_call(GetCpuSeconds())
+                    self._record_round_trip(store, self._loop.time() - start_time)
+
+    def _record_round_trip(self, store: str, seconds: float) -> None:
+        self._round_trip_seconds[store] = min(seconds, self._round_trip_seconds.get(store, math.inf))
 
     @contextlib.contextmanager
     def _open_channels(self, peers: list[str]) -> Iterator[list[Channel]]:
@@ -266,7 +284,7 @@ class Trials:
         except TimeoutError:
             if not latencies:
                 return None
-        self._round_trip_seconds[name] = min(*latencies, self._round_trip_seconds.get(name, math.inf))
+        self._record_round_trip(name, min(latencies))
         end_time = self._loop.time() - peer_seconds - get_own_seconds()
         usual_seconds = interval_seconds + min(latencies)
         waits = [end - start - usual_seconds for start, end in itertools.pairwise([*idle_times, end_time])]

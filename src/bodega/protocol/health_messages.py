@@ -89,7 +89,7 @@ class MeasureResource(Request[float]):
     roles = NODES | GATEWAYS
     resource: Resource
     length: TrialLength
-    target_rate: float = 0.0  # A trial of the link ends early only once it has reached this, too.
+    target_rate: float = 0.0  # A trial of a link or disk ends early only once it has reached this, too.
 
 
 class GetCpuSeconds(Request[float]):
