@@ -20,7 +20,7 @@ They come from the servers' logs of that run, and from `bodega bench --scenario 
 
 **A node measures itself, and compares the result with what nodes of any zone measure of themselves.** Every symptom only starts such a trial. [failures.md](../docs/failures.md#trials) has the tests and the thresholds.
 
-- A link is measured to four peers at once, so the sum is the node's own limit, whatever two neighbours do.
+- A link is measured to three peers at once, so the sum is the node's own limit, whatever two neighbours do.
 - The stalls of small calls are one measure for loss in either direction, queues, pauses and a single slow process. The CPU time of both ends is subtracted, so a busy process has none.
 - One node has one verdict. Each return of a confirmed slowdown doubles its hold, and quadruples the passes that clear its name.
 - A trial involves four peers and three references. Nothing runs without a symptom, so 100 servers cost no more per node than nine. No test depends on the size of the model.

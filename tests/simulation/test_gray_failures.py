@@ -178,6 +178,12 @@ def test_packet_loss_stays_within_the_limits_with_another_seed(monkeypatch):
     test_no_claim_or_update_waits_three_seconds(lose_packets)
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="K925: retransmissions have no bound; rare among seeds")
+def test_packet_loss_stays_within_the_limits_with_an_unlucky_seed(monkeypatch):
+    monkeypatch.setattr(check_scenario, "__defaults__", (15,))
+    test_no_claim_or_update_waits_three_seconds(lose_packets)
+
+
 @pytest.mark.parametrize("inject_fault", [pause_server, pause_zone, None])
 def test_session_opens_within_two_seconds_through_any_working_gateway(inject_fault):
     async def scenario(cluster):

@@ -12,6 +12,7 @@ from bodega.protocol.health_messages import SLOWDOWN_METRICS, AvoidNode, Resourc
 from bodega.runtime.tasks import cancel_tasks
 from bodega.simulation.deterministic.disk import DiskThrottle
 from bodega.simulation.deterministic.slowdowns import SLOWDOWNS
+from bodega.transport.blobs import download_blob
 from tests.simulation.test_gray_failures import list_defective_nodes
 from tests.simulation.test_slow_stores import (
     MEBIBYTE,
@@ -24,9 +25,11 @@ from tests.simulation.test_slow_stores import (
     run_at_store,
     run_transfers,
     start_trial,
+    time_call,
+    write_slice,
 )
 from tests.simulation.test_store_scenarios import check_scenario
-from tests.simulation.test_transfer_paths import SHAPE
+from tests.simulation.test_transfer_paths import SHAPE, create_member_at
 
 NEIGHBOUR = "server-6"  # In the zone of VICTIM.
 ONE_WAY_SECONDS = {("zone-1", "zone-2"): 0.015, ("zone-1", "zone-3"): 0.0275, ("zone-2", "zone-3"): 0.04}
@@ -234,3 +237,32 @@ def test_link_of_one_megabit_delays_no_transfer_for_three_seconds():
         assert max(seconds for _, seconds in samples) < 3
 
     check_scenario(scenario, SHAPE)
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        "outage",
+        pytest.param(
+            "one megabit",
+            marks=pytest.mark.xfail(raises=AssertionError, reason="K927: the verdict crosses the slow link"),
+        ),
+    ],
+)
+def test_download_leaves_its_server_within_three_seconds(fault):
+    async def scenario(cluster, _):
+        location, data = await write_slice(cluster, "server-1", 4 * MEBIBYTE)
+        member = create_member_at(cluster, VICTIM)
+        assert await download_blob(member.router, *location) == data
+        async with run_transfers(cluster):
+            await asyncio.sleep(2)
+            if fault == "outage":
+                cluster.network.blocked_links |= {(member.name, VICTIM), (VICTIM, member.name)}
+            else:
+                limit_link(cluster, VICTIM, 125_000)
+            durations.append((await time_call(cluster, download_blob(member.router, *location)))[0])
+            cluster.clear_faults()
+
+    durations = []
+    check_scenario(scenario, SHAPE)
+    assert durations[0] < 3

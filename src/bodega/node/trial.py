@@ -130,6 +130,8 @@ class Trials:
             case Resource.CPU:
                 return await self._context.runtime.processor.measure_core_count(*_CPU_WORK[length])
             case Resource.LINK | Resource.INBOUND_LINK:
+                if len(peers) == _PEER_COUNT:
+                    del peers[1]  # Three suffice beside two slow ones, and take less from other transfers.
                 async with self._link_lock:
                     return await self._measure_link(resource, peers, length, target_rate)
             case Resource.DISK:
