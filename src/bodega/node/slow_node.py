@@ -245,7 +245,8 @@ class SlowNodeCheck:
             if is_first and resource not in LINK_RESOURCES:
                 calls.append(asyncio.create_task(self._trials.measure_resource(resource, length)))
             try:
-                reference_value, *values = await asyncio.gather(*calls)
+                # `gather` would lose a cancellation that coincides with the failure of a call.
+                reference_value, *values = [await call for call in calls]
             finally:
                 cancel_futures(calls)
             value = (min if resource == Resource.DELAY else max)([value, *values])
