@@ -167,6 +167,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [Why the peak rate fell](peak-regression.md)
 - [One view of health](failure-detection.md)
 - [Routing by observed progress](routing-by-progress.md)
+- [Trials of a node](trials-of-a-node.md)
 - [Folds before members' transfers](admission.md)
 - [Claims past a slow registry](slow-registries.md)
 - [A warm successor, and the return of leadership](leader-warm-up.md)

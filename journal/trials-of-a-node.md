@@ -42,4 +42,3 @@ They come from the servers' logs of that run, and from `bodega bench --scenario 
 - **A fixed amount of work measures the CPU.** With a tenth of a core it took seconds, and the verdict came after 16 s. With a time limit it came after 6.
 - **A timer is late during pauses.** One with a period of 1 s is restarted when the process resumes, and so never meets a pause that repeats every 0.5 s. The gateway's timer has three periods.
 
-RESULTS

@@ -35,6 +35,10 @@ def test_checker_rejects_a_member_that_keeps_its_surplus(monkeypatch):
 
 
 def test_random_seed_with_unequal_mirrors_finds_a_member_that_keeps_its_surplus(monkeypatch):
-    assert run_seed(16).failures == []
-    monkeypatch.setattr(Surplus, "is_release_due", lambda *_: False)
-    assert any("hoarded" in failure for failure in run_seed(16).failures)
+    """About three seeds in five with such mirrors find it, and any change of the timing reshuffles them."""
+    with monkeypatch.context() as patches:
+        patches.setattr(Surplus, "is_release_due", lambda *_: False)
+        seeds = (s for s in (17, 16, 34, 35, 54) if any("hoarded" in text for text in run_seed(s).failures))
+        seed = next(seeds, None)
+    assert seed is not None
+    assert run_seed(seed).failures == []
