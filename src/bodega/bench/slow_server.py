@@ -159,7 +159,7 @@ class _CaseRunner:
         self._topology = testbed.router.topology
 
     async def run_cases(self, cases: list[Case]) -> dict[Case, CaseResult]:
-        results = {}
+        results: dict[Case, CaseResult] = {}
         await self._wait_for_recovery()
         healthy_phase = await self._measure_phase()
         for case in cases:
