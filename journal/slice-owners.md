@@ -66,6 +66,9 @@ The stores stayed at 1.6: they still read one range per update and slice. Owners
 
 Each slice's request repeats the base version, whose list of blobs has about 0.45 MB at 8 billion parameters (calculated). It now omits the steps, the differences and the older segments. A store gets that list once per version, instead of every second.
 
+With 4,000 sessions and 12 million parameters, the aggregators have 0.5 of the 1.5 CPU-ms that all model servers should take. In one profile of 765 samples, with 12 active members on three cores, 58% of their time was Python and 18% arithmetic kernels; that run did not finish its checks in time.
+So their limit is about 0.1. We infer that the rest is paid per update and slice, for a header, a plan and a range of 18 KB, and so shrinks per parameter with the larger slices of a large model. It was not reduced.
+
 ## Eight billion parameters on small servers
 
 | Obstacle | Change |
