@@ -67,4 +67,4 @@ is divided by fewer parameters, and the members' extra passes over memory compet
 | Without registries; 1,100 sessions, closed loop | 1.5 | 2.3: stores 1.5, gateways 0.4, aggregators 0.4 | About 0.2 | 27 CPU-ms per update. No function has 5% of a store's time, apart from the sockets and the cipher. |
 | `--sessions 16 --parameters 20000000`, with registries | 8 | 10.0: stores 5.5, aggregators 2.9, registries 1.4 | About 1.1 | Updates are not sampled, and a version follows every seventh. Servers exchange 6.8 bytes per uploaded byte, half of them versions, and hash and write most of those. |
 
-The limit counts 0.25 CPU-ms per MB at each server's end of a transfer, and no hashing, disk or folding. Both rows are single runs, and others on three cores [took 8.5 and 8.6](../docs/performance/updates.md#the-whole-cycle) for the second. 32 loaded cores have always cost more than these four.
+The limit counts 0.25 CPU-ms per MB at each server's end of a transfer, and no hashing, disk or folding. Both rows are single runs, and after a later change of the checkpoints, two on three cores [took 8.5 and 8.6](../docs/performance/updates.md#the-whole-cycle) for the second. 32 loaded cores have always cost more than these four.
