@@ -22,6 +22,9 @@ LEASE_STATE_BYTES = 64
 EVENT_LOOP_RENEWAL_FRACTION = 0.2
 PROCESS_RENEWAL_FRACTION = 0.3
 _RETRY_FRACTION = 0.03
+# Unanswered attempts are repeated after half of the time for which the renewal is overdue, up to this. At
+# _RETRY_FRACTION alone, 4,000 members keep a leader overloaded for ever (journal/eight-billion.md).
+_MAX_RETRY_FRACTION = 0.115
 _SLACK_FRACTION = 1 / 30  # Of a renewal that is on time. A gateway holds it for at most half of that.
 _BATCH_LEAD_SECONDS = 0.2  # From a renewal to the end of its batch interval: the time for the member's link.
 _MAX_POSTPONEMENT_SECONDS = 0.1  # Without it, a timer's error would advance a renewal by a whole interval.
@@ -182,9 +185,11 @@ async def renew_lease(
             if delay_seconds < 0.001:
                 is_on_time = -delay_seconds < _RETRY_FRACTION * lease_seconds
                 slack_seconds = _SLACK_FRACTION * lease_seconds if is_on_time else 0.0
+                backoff_seconds = min(-delay_seconds / 2, _MAX_RETRY_FRACTION * lease_seconds)
                 delay_seconds = _RETRY_FRACTION * lease_seconds + slack_seconds / 2
-                if prepare_renewal():
-                    running_attempts = {a: time for a, time in running_attempts.items() if not a.done()}
+                running_attempts = {a: time for a, time in running_attempts.items() if not a.done()}
+                last_start_time = max(running_attempts.values(), default=-math.inf)
+                if prepare_renewal() and loop.time() - last_start_time >= backoff_seconds:
                     for attempt, start_time in list(running_attempts.items())[1:]:
                         if loop.time() - start_time >= _MIN_ATTEMPT_SECONDS:
                             attempt.cancel()  # Only the oldest and the newest are of use.
