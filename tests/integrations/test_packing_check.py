@@ -1,6 +1,7 @@
 # ruff: noqa: E402
 """Packing is refused for a model in which an item depends on the previous one."""
 
+import copy
 import functools
 from contextlib import nullcontext
 
@@ -280,6 +281,31 @@ def test_module_whose_mask_mixes_the_items_is_refused(encoder_run, tmp_path, cre
 
     with pytest.raises(bodega.InputError, match="does not support packing"):
         fit_encoder(encoder_run, tmp_path, [f"{index}7" for index in range(1, 3)], compute_loss)
+
+
+@pytest.mark.filterwarnings("ignore:::lightning")
+@pytest.mark.parametrize("dtype", [torch.bool, torch.int64])
+def test_mask_that_eager_attention_adds_to_its_scores_is_refused(encoder_run, tmp_path, dtype):
+    def compute_loss(model, batch):
+        return model(**batch | {"attention_mask": create_item_mask(batch).to(dtype)}).loss
+
+    model, credentials = encoder_run
+    (model := copy.deepcopy(model)).set_attn_implementation("eager")
+    with pytest.raises(bodega.InputError, match=f"attention_mask of {dtype}. Pass a floating-point one"):
+        fit_encoder(
+            (model, credentials), tmp_path, [f"{dtype.itemsize}{index}5" for index in (1, 2)], compute_loss
+        )
+
+
+@pytest.mark.filterwarnings("ignore:::lightning")
+@pytest.mark.parametrize("is_headless", [False, True])
+def test_mask_may_be_positional_and_passed_to_the_base_model(encoder_run, tmp_path, is_headless):
+    def compute_loss(model, batch):
+        callee = model.base_model if is_headless else model
+        return callee(batch["input_ids"], create_item_mask(batch))[0].square().mean()
+
+    texts = [f"9{is_headless:d}{index}" for index in (1, 2)]
+    assert fit_encoder(encoder_run, tmp_path, texts, compute_loss) == len(texts)
 
 
 @pytest.mark.parametrize("model_type", ["mamba", "jamba", "bloom"])

@@ -1,11 +1,13 @@
 """Checks that a Transformers model keeps packed items apart (journal/k438-packed-items.md)."""
 
 import contextlib
+import functools
+import inspect
 import logging
 import sys
 import weakref
 from collections.abc import Iterator
-from typing import Any
+from typing import Any, TypeAlias
 
 import torch
 
@@ -23,40 +25,44 @@ _MAX_RELATIVE_EFFECT = 0.05
 _MAX_MASKED_SCORE = -1000.0
 _IDS, _OTHER_IDS, _LAST_ID = [3, 4, 5, 6], [7, 8, 9, 10], 11
 
+# Each module that needs a mask of the packed items, and whether it also obeys a boolean one.
+MaskedModules: TypeAlias = dict[torch.nn.Module, bool]
+
 _checked_models: weakref.WeakSet[torch.nn.Module] = weakref.WeakSet()
 _cache_restorers = weakref.WeakKeyDictionary[torch.nn.Module, contextlib.ExitStack]()
 
 
 def check_packing(
     model: torch.nn.Module, collate_items: Collator, batch_size: int, allows_own_mask: bool = False
-) -> list[torch.nn.Module]:
+) -> MaskedModules:
     """Raise InputError if an item's output depends on the previous item of its row. Every rank calls it.
 
     `collate_items` packs rows of PROBE_PACK_LENGTH tokens. A model object that passes is checked once.
     With `allows_own_mask`, return the modules that pass only with a mask, for `require_item_masks`.
     """
-    masked_modules: list[torch.nn.Module] = []
+    masked_modules: MaskedModules = {}
     if model in _checked_models:
         return masked_modules
+    row_count = min(batch_size, 2)
     for module in _iter_language_models(model):
         if module is not model and is_model_sharded(model):  # FSDP2's first call must be of the root module.
             continue
         try:
-            relative_effect = _measure_relative_effect(module, collate_items, min(batch_size, 2))
+            relative_effect = _measure_relative_effect(module, collate_items, row_count)
         except Exception as error:  # As with a GPU kernel, before Lightning has moved the model.
             _logger.warning("cannot check that %s keeps packed items apart: %r", type(module).__name__, error)
             continue
         if relative_effect > _MAX_RELATIVE_EFFECT:
-            if not (allows_own_mask and _obeys_item_mask(module, collate_items, min(batch_size, 2))):
+            if not (allows_own_mask and _obeys_item_mask(module, collate_items, row_count, is_boolean=False)):
                 raise _create_packing_error(module)
-            masked_modules.append(module)
+            masked_modules[module] = _obeys_item_mask(module, collate_items, row_count, is_boolean=True)
     if not masked_modules:
         _checked_models.add(model)
     return masked_modules
 
 
 @contextlib.contextmanager
-def require_item_masks(modules: list[torch.nn.Module], batch: Any) -> Iterator[None]:
+def require_item_masks(modules: MaskedModules, batch: Any) -> Iterator[None]:
     """Surround the forward passes of a packed `batch`, in which each module must get a mask of its items.
 
     The first batch in which two items share a row decides. It empties `modules`, and reads the device.
@@ -66,18 +72,35 @@ def require_item_masks(modules: list[torch.nn.Module], batch: Any) -> Iterator[N
         return
     masks: dict[torch.nn.Module, list[Any]] = {module: [] for module in modules}
 
-    def record_mask(module: torch.nn.Module, arguments: tuple[Any, ...], options: dict[str, Any]) -> None:
-        shape = find_first_shape((*arguments, options.get("input_ids"), options.get("inputs_embeds")))
+    def record_mask(
+        call_masks: list[Any],
+        names: list[str],
+        _: object,
+        arguments: tuple[Any, ...],
+        options: dict[str, Any],
+    ) -> None:
+        inputs = dict(zip(names, arguments, strict=False)) | options
+        shape = find_first_shape((inputs.get("input_ids"), inputs.get("inputs_embeds")))
         if shape[:2] == forbidden_pairs[:, 0, 0].shape:
-            masks[module].append(options.get("attention_mask"))
+            call_masks.append(inputs.get("attention_mask"))
 
     with contextlib.ExitStack() as hooks:
         for module in modules:
-            hooks.enter_context(module.register_forward_pre_hook(record_mask, with_kwargs=True))
+            for callee in {module, _get_headless_model(module)}:
+                names = list(inspect.signature(callee.forward).parameters)
+                hook = functools.partial(record_mask, masks[module], names)
+                hooks.enter_context(callee.register_forward_pre_hook(hook, with_kwargs=True))
         yield
-    for module in modules:
+    for module, obeys_boolean_mask in modules.items():
         if not (masks[module] and all(_separates_items(mask, forbidden_pairs) for mask in masks[module])):
             raise _create_packing_error(module)
+        for mask in masks[module]:
+            if not (mask.is_floating_point() or (mask.dtype == torch.bool and obeys_boolean_mask)):
+                raise InputError(
+                    f"{type(module).__name__} does not separate packed items by an attention_mask of "
+                    f"{mask.dtype}. Pass a floating-point one, which is added to the attention scores: 0 "
+                    "within an item, and torch.finfo(dtype).min between items"
+                )
     modules.clear()
 
 
@@ -129,13 +152,24 @@ def _separates_items(mask: Any, forbidden_pairs: torch.Tensor) -> bool:
     return not (is_attended & forbidden_pairs.to(mask.device)).any()
 
 
-def _obeys_item_mask(model: Any, collate_items: Collator, row_count: int) -> bool:
-    """A recurrent layer ignores the mask, and a model that expects another shape raises an exception."""
+def _get_headless_model(model: Any) -> Any:
+    """A `training_step` may call this part of the model directly."""
+    return (
+        model.get_base_model() if isinstance(model, _get_class("peft", "PeftModel")) else model
+    ).base_model
+
+
+def _obeys_item_mask(model: Any, collate_items: Collator, row_count: int, is_boolean: bool) -> bool:
+    """A recurrent layer ignores the mask, and eager attention adds even a boolean one to its scores.
+
+    A model that expects another shape raises an exception.
+    """
 
     def collate_with_mask(items: list[Any]) -> dict[str, Any]:
         batch = dict(collate_items(items))
-        is_masked = ~_create_item_mask(batch["position_ids"])
-        return batch | {"attention_mask": is_masked.to(model.dtype) * torch.finfo(model.dtype).min}
+        item_mask = _create_item_mask(batch["position_ids"])
+        additive_mask = (~item_mask).to(model.dtype) * torch.finfo(model.dtype).min
+        return batch | {"attention_mask": item_mask if is_boolean else additive_mask}
 
     try:
         return _measure_relative_effect(model, collate_with_mask, row_count) <= _MAX_RELATIVE_EFFECT

@@ -23,7 +23,12 @@ from bodega.client.task import check_positive_integer
 from bodega.integrations.batches.batch_fields import copy_containers
 from bodega.integrations.batches.collation import CollatedBatch, Collator, PackingCollator, collate_batch
 from bodega.integrations.batches.item_states import State
-from bodega.integrations.batches.packing_check import PROBE_PACK_LENGTH, check_packing, disable_cache
+from bodega.integrations.batches.packing_check import (
+    PROBE_PACK_LENGTH,
+    MaskedModules,
+    check_packing,
+    disable_cache,
+)
 from bodega.integrations.batches.planner import (
     PlannedStep,
     StepLayout,
@@ -120,7 +125,7 @@ class StepLoader:
         for model in get_account(dataset.task).models:
             self.prepare_packing(model)
 
-    def prepare_packing(self, model: torch.nn.Module, allows_own_mask: bool = False) -> list[torch.nn.Module]:
+    def prepare_packing(self, model: torch.nn.Module, allows_own_mask: bool = False) -> MaskedModules:
         """Make `model` keep packed items apart, or raise InputError. Call it for a model that loads later.
 
         `allows_own_mask` and the result are those of `check_packing`.
@@ -128,7 +133,7 @@ class StepLoader:
         if self.dataset.pack_length or self._has_packing_collator:
             self._packed_models.append(model)
         if not self._has_packing_collator:
-            return []
+            return {}
         return check_packing(model, PackingCollator(PROBE_PACK_LENGTH), self._batch_size, allows_own_mask)
 
     def disable_caches(self) -> contextlib.ExitStack:

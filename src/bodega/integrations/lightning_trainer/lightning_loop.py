@@ -21,7 +21,7 @@ from lightning.pytorch.loops.training_epoch_loop import _TrainingEpochLoop
 from lightning.pytorch.utilities.model_helpers import is_overridden
 
 from bodega.integrations.batches.collation import CollatedBatch
-from bodega.integrations.batches.packing_check import require_item_masks
+from bodega.integrations.batches.packing_check import MaskedModules, require_item_masks
 from bodega.integrations.batches.step_loader import Plan, PlanLength, StepLoader
 from bodega.integrations.batches.task_dataset import TaskDataset
 from bodega.integrations.lightning_trainer.lightning_options import (
@@ -134,7 +134,7 @@ class _TaskEpochLoop(_TrainingEpochLoop):
     trainer: Any
     automatic_optimization: "_TaskOptimization"
     recorder: StepRecorder
-    masked_modules: list[torch.nn.Module]  # `training_step` must give each a mask of the packed items.
+    masked_modules: MaskedModules  # `training_step` must give each a mask of the packed items.
 
     def __init__(self, trainer: Any, dataset: TaskDataset, loader: StepLoader, plan: Plan) -> None:
         super().__init__(trainer, max_steps=trainer.max_steps)
