@@ -43,6 +43,7 @@ The figures are calculated for a server with 80 GB of buckets and 40 million ope
 | The cache | | 36 MB | 36 MB |
 
 The time hardly differs, since this disk scans that index in a second. What carries over to 80 billion tags is that no read remains.
+With 180 million freed tags and a killed server, the longest takeover took 16.6 s and the registries 135 CPU-s. An earlier run without the cache or the kill had taken 25.7 s and 234 CPU-s. Those are single runs, and other code changed between them.
 
 **Memory** is 2.7 B per open tag if a third have one other holder, or 0.11 GB per server at the target. It counts towards `shard.memory_bytes`. A new leader's pass briefly needs more, by calculation under 100 B per open tag of its shard.
 

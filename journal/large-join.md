@@ -20,4 +20,7 @@ Their 17 million reads take nine disks 20 s at 100,000 a second each. Any wait f
 | 20 million | 180 ms | Up to 36 | 18.0 | 1.35 | The cores: 45 CPU-s |
 | The same, and a server is killed after 5 s | 180 ms | Up to 36 | 22.2 | 1.07 | The same |
 
+The join of 20 million then ran three times in turn with the fixed limit, on six cores of a 32-core machine whose other cores and disk served an outage benchmark. It took 12.0, 14.1 and 10.1 s, against 34.1 and 34.8 s.
+The first run with the fixed limit, which also wrote the index, gave no figure within its 100 s. On that machine only 1.2 GB were swept, against 16 GB above, probably because more of the index stayed in the page cache.
+
 A shard still gets one call at a time, so a cluster of 12 shards allows about a million tags/s at that latency.
