@@ -17,6 +17,7 @@ from tests.simulation.test_gray_failures import list_defective_nodes
 from tests.simulation.test_slow_stores import (
     MEBIBYTE,
     VICTIM,
+    get_router,
     get_store_metrics,
     limit_disk,
     limit_link,
@@ -266,3 +267,23 @@ def test_download_leaves_its_server_within_three_seconds(fault):
     durations = []
     check_scenario(scenario, SHAPE)
     assert durations[0] < 3
+
+
+@pytest.mark.parametrize(("other_rate", "is_slow"), [(200 * MEBIBYTE, False), (10 * MEBIBYTE, True)])
+@pytest.mark.parametrize(
+    ("slow_down", "counter_name"), [(limit_disk, "count_disk_bytes"), (limit_link, "count_link_bytes")]
+)
+def test_resource_that_other_work_fills_is_slow_only_if_the_sum_is(
+    slow_down, counter_name, other_rate, is_slow
+):
+    async def scenario(cluster, _):
+        def count_bytes(*_):
+            return dict.fromkeys(("tunnel", "device"), round(other_rate * cluster.scheduler.now))
+
+        setattr(get_router(cluster, "server-1").runtime.traffic, counter_name, count_bytes)
+        slow_down(cluster, "server-1", 12 * MEBIBYTE)  # The share that remains for the trial.
+        await start_trial(cluster, "server-1")
+        await asyncio.sleep(5)
+        assert list_defective_nodes(cluster) == is_slow * ["server-1"]
+
+    check_scenario(scenario, msgspec.structs.replace(SHAPE, node_count=3))

@@ -181,10 +181,10 @@ class SlowNodeCheck:
         self._trial_count += 1
         resources = [resource for resource in self._list_resources() if resource not in LINK_RESOURCES]
         link_screening = asyncio.create_task(self._screen_link())
+        screenings = {r: asyncio.create_task(self._screen_resource(r)) for r in resources}
         try:
-            values = await asyncio.gather(*map(self._screen_resource, resources))
-            for resource, value in zip(resources, values, strict=True):
-                if value is not None:
+            for resource, screening in screenings.items():  # Without CPU time, the later ones take seconds.
+                if (value := await screening) is not None:
                     if resource == Resource.DELAY:
                         link_screening.cancel()  # Its queues would look like a delay.
                     # The screening of a delay is as long as its trial, and counts as the first measurement.
@@ -195,7 +195,7 @@ class SlowNodeCheck:
             direction = await (self._screen_link() if link_screening.cancelling() else link_screening)
             return await self._try_resource(direction) if direction else None
         finally:
-            cancel_futures([link_screening])
+            cancel_futures([link_screening, *screenings.values()])
 
     async def _try_resource(self, resource: Resource, value: float | None = None) -> Slowdown | None:
         try:

@@ -46,7 +46,7 @@ _TRANSFER_TIMEOUT_SECONDS = (0.3, 0.4, 1.6)
 _MIN_LINK_BYTES = (2 * 2**20, 8 * 2**20, 16 * 2**20)
 _MIN_DISK_BYTES = (8 * 2**20, 8 * 2**20, 64 * 2**20)  # An idle disk's throttle lets a second's bytes pass.
 _DELAY_WINDOW_SECONDS = (0.5, 0.5, 1.0)
-_REMOTE_INTERVAL_SECONDS = (0.005, 0.002, 0.002)  # A loss of 5% needs dozens of calls to show.
+_REMOTE_INTERVAL_SECONDS = (0.008, 0.002, 0.002)  # A loss of 5% needs dozens of calls to show.
 _CPU_WORK = ((2, 0.01, 0.1), (4, 0.05, 0.2), (4, 0.1, 0.4))  # Threads, CPU seconds of each, and timeout.
 
 _MAX_WINDOW_CALL_COUNT = 32  # To one peer.
@@ -67,7 +67,16 @@ _MIN_SECONDS = 1e-3  # The resolution of the event loop's clock.
 class _RateMeter:
     """The rate is that of the second half of the bytes. The first has TCP's start and a throttle's burst."""
 
-    def __init__(self, step_byte_count: int, min_byte_count: int, sufficient_rate: float) -> None:
+    def __init__(
+        self,
+        step_byte_count: int,
+        min_byte_count: int,
+        sufficient_rate: float,
+        count_bytes: Callable[[], dict[str, int]],
+    ) -> None:
+        """`count_bytes` returns counters of all traffic, each of which may include that of the trial."""
+        self._count_bytes = count_bytes
+        self._start_counts = count_bytes()
         self._loop = asyncio.get_running_loop()
         self._step_byte_count = step_byte_count
         self._min_step_count = min_byte_count // step_byte_count
@@ -78,6 +87,13 @@ class _RateMeter:
         """Return whether the measurement may end."""
         self._times.append(self._loop.time())
         return len(self._times) > self._min_step_count and self.compute_rate() >= self._sufficient_rate
+
+    def compute_total_rate(self) -> float:
+        """Add the node's other traffic meanwhile, so that a resource which is only busy has its full rate."""
+        counts = self._count_bytes()
+        byte_count = max((n - self._start_counts.get(name, n) for name, n in counts.items()), default=0)
+        other_byte_count = max(0, byte_count - self._step_byte_count * len(self._times))
+        return self.compute_rate() + other_byte_count / max(self._loop.time() - self._times[0], _MIN_SECONDS)
 
     def compute_rate(self) -> float:
         """The step that is still running gives an upper bound."""
@@ -132,6 +148,8 @@ class Trials:
             case Resource.LINK | Resource.INBOUND_LINK:
                 if len(peers) == _PEER_COUNT:
                     del peers[1]  # Three suffice beside two slow ones, and take less from other transfers.
+                if excluded_node:
+                    del peers[2:]  # Three references run at once, and the worst does not count.
                 async with self._link_lock:
                     return await self._measure_link(resource, peers, length, target_rate)
             case Resource.DISK:
@@ -188,7 +206,10 @@ class Trials:
 
     async def _measure_disk(self, store: str, length: TrialLength, target_rate: float) -> float:
         meter = _RateMeter(
-            TRIAL_WRITE_BYTES, _MIN_DISK_BYTES[length], max(target_rate, SUFFICIENT_VALUES[Resource.DISK])
+            TRIAL_WRITE_BYTES,
+            _MIN_DISK_BYTES[length],
+            max(target_rate, SUFFICIENT_VALUES[Resource.DISK]),
+            self._context.runtime.traffic.count_disk_bytes,
         )
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_TRANSFER_TIMEOUT_SECONDS[length]):
@@ -196,7 +217,7 @@ class Trials:
                     await self._get_channel(store).start_call(WriteBytes())
                     if meter.record_step():
                         break
-        return meter.compute_rate()
+        return meter.compute_total_rate()
 
     async def _measure_link(
         self, resource: Resource, peers: list[str], length: TrialLength, target_rate: float
@@ -212,12 +233,15 @@ class Trials:
         timeout_seconds = max(_TRANSFER_TIMEOUT_SECONDS[length], start_seconds)
         request = TransferBytes(bytes(TRIAL_TRANSFER_BYTES if resource == Resource.LINK else 0))
         meter = _RateMeter(
-            TRIAL_TRANSFER_BYTES, _MIN_LINK_BYTES[length], max(target_rate, SUFFICIENT_VALUES[resource])
+            TRIAL_TRANSFER_BYTES,
+            _MIN_LINK_BYTES[length],
+            max(target_rate, SUFFICIENT_VALUES[resource]),
+            lambda: self._context.runtime.traffic.count_link_bytes(resource == Resource.INBOUND_LINK),
         )
         with self._open_channels(peers) as channels:
             await _fill_link(channels, request, meter.record_step, timeout_seconds)
-        self._link_rates[resource, length] = self._loop.time(), meter.compute_rate()
-        return meter.compute_rate()
+        self._link_rates[resource, length] = self._loop.time(), (rate := meter.compute_total_rate())
+        return rate
 
     async def _measure_round_trip(self, store: str) -> None:
         with contextlib.suppress(BodegaError, TimeoutError):

@@ -11,6 +11,7 @@ from bodega.protocol.stores.buffers import BlobData
 from bodega.runtime.disk import Disk
 from bodega.runtime.network import Network
 from bodega.runtime.processor import Processor
+from bodega.runtime.traffic import TrafficCounters
 
 # Called with each outgoing request. The callback that it returns gets the response or the exception.
 CallObserver: TypeAlias = Callable[[Request[Any]], Callable[[object], None]]
@@ -28,3 +29,4 @@ class Runtime:
         None  # Gets the digest and bytes of each upload.
     )
     processor: Processor = dataclasses.field(default_factory=Processor)
+    traffic: TrafficCounters = dataclasses.field(default_factory=TrafficCounters)

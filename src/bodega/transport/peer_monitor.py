@@ -7,6 +7,7 @@ cluster therefore sends no pings, and a peer that is merely busy passes as long 
 
 import asyncio
 import logging
+import math
 from collections.abc import Callable
 
 from bodega.protocol.errors import OutcomeUnknownError
@@ -20,7 +21,7 @@ logger = logging.getLogger(__name__)
 # A connection that is silent this long is closed, because TCP may back off for minutes after a partition.
 # A busy server is silent too, and each new connection costs it a handshake.
 MAX_SILENCE_SECONDS = 14.0
-# A reply in this range starts trials of both nodes. A later one ends an outage.
+# A reply in this range starts a trial of its node. A later one ends an outage.
 _LATE_REPLY_RANGE_SECONDS = (0.15, 4.0)
 
 
@@ -37,6 +38,7 @@ class PeerMonitor:
         self._list_open_channels = list_open_channels
         self._probes: dict[str, asyncio.Task[None]] = {}
         self._silent_seconds: dict[str, float] = {}  # Of each peer's latest probe.
+        self._last_late_reply = ("", -math.inf)  # Its node and time.
 
     def check_silence(self, channel: Channel, send_time: float, due_time: float, now: float) -> bool:
         """Call periodically for each unanswered call. Return whether its peer has failed without a sign."""
@@ -63,6 +65,14 @@ class PeerMonitor:
     async def close(self) -> None:
         await cancel_tasks(self._probes.values())
 
+    def _report_late_reply(self, channel: Channel) -> None:
+        """The cause may be on this node only if another node has been late too."""
+        now, (last_node, last_time) = channel.loop.time(), self._last_late_reply
+        self._last_late_reply = channel.process.node, now
+        self._health.on_delay(channel.process.name)
+        if last_node != channel.process.node and now - last_time < _LATE_REPLY_RANGE_SECONDS[1]:
+            self._health.on_delay(None)
+
     async def _probe_peer(self, name: str) -> None:
         loop, health = asyncio.get_running_loop(), self._health
         start_time = loop.time()
@@ -83,8 +93,7 @@ class PeerMonitor:
                 cancel_futures([ping])
             if is_heard and not channel.is_closed:
                 if _LATE_REPLY_RANGE_SECONDS[0] <= loop.time() - start_time <= _LATE_REPLY_RANGE_SECONDS[1]:
-                    health.on_delay(name)
-                    health.on_delay(None)
+                    self._report_late_reply(channel)
                 health.record_reply(name, loop.time() - start_time if health.has_failed(name) else 0.0)
                 return
             if not health.has_failed(name):

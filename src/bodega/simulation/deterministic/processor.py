@@ -1,8 +1,9 @@
-"""The Processor of a simulated server process, whose machine has a core for each thread."""
+"""What the trials of a simulated server process learn of its machine, which has a core for each thread."""
 
 import asyncio
 
 from bodega.runtime.processor import Processor
+from bodega.runtime.traffic import TrafficCounters
 from bodega.simulation.deterministic.scheduler import ProcessLoop
 
 
@@ -18,3 +19,13 @@ class SimulatedProcessor(Processor):
     ) -> float:
         await asyncio.sleep(min(timeout_seconds, cpu_seconds / self._loop.core_fraction))
         return thread_count * self._loop.core_fraction
+
+
+class NoTrafficCounters(TrafficCounters):
+    """The counters of the real machine would make a run irreproducible."""
+
+    def count_link_bytes(self, is_inbound: bool) -> dict[str, int]:
+        return {}
+
+    def count_disk_bytes(self) -> dict[str, int]:
+        return {}
