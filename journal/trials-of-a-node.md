@@ -22,6 +22,7 @@ They come from the servers' logs of that run, and from `bodega bench --scenario 
 
 - A link is measured to three peers at once, so the sum is the node's own limit, whatever two neighbours do.
 - The stalls of small calls are one measure for loss in either direction, queues, pauses and a single slow process. The CPU time of both ends is subtracted, so a busy process has none.
+- The other traffic of the store's disk and the machine's link is added to a trial's rate. Without that, a run of 8 billion parameters on 72 servers had 158 verdicts of the old trials in 23 minutes and no injected fault, 114 of them on disks. The sum has been tested only in the simulator and for real slowdowns, not in such a run.
 - One node has one verdict. Each return of a confirmed slowdown doubles its hold, and quadruples the passes that clear its name.
 - A trial involves four peers and three references. Nothing runs without a symptom, so 100 servers cost no more per node than nine. No test depends on the size of the model.
 
@@ -40,5 +41,44 @@ They come from the servers' logs of that run, and from `bodega bench --scenario 
 - **A reference may stop at the sufficient rate.** It then reported 54 MB/s of its 150, and acquitted a link at 23. The caller now names the rate that it needs.
 - **The second half of the bytes is steady.** Behind a full inbound link, replies came in a bunch, and a link of 2 MiB/s measured 9. The half now also covers half of the time.
 - **A fixed amount of work measures the CPU.** With a tenth of a core it took seconds, and the verdict came after 16 s. With a time limit it came after 6.
+- **A late ping may be the fault of either end.** Testing both made all nine nodes run a trial for one slow server. A node now tests itself only if two others are late.
 - **A timer is late during pauses.** One with a period of 1 s is restarted when the process resumes, and so never meets a pause that repeats every 0.5 s. The gateway's timer has three periods.
 
+## Results
+
+`bodega bench --scenario slow-server --parameters 4000000 --active-members 36 --sessions 128 --duration 25`, **one run each, on four cores of a busy machine**, with the disks' images in memory. At that size the capped link has 4.8 Mbit/s, so these runs do not test the margin at 200 Mbit/s; only the simulator does.
+"After" comes from four runs during the development, each before the last changes. Without a new fault, the p99 of uploads was 1.5 to 2.0 s, and that of claims 0.14 to 0.27 s. A phase has about 150 uploads, so its p99 is the onset. These figures show what is found, and are too few to claim a gain in time.
+
+| Case | Avoided, as `status` saw it, after s | Named after, s | Upload p99, s; the same from 10 s on | Claim p99, s |
+|---|---|---|---|---|
+| The leader is cut off | | | 2.8; 1.6 → 2.5; 1.2 | 0.25 → 0.22 |
+| A second capped link in a zone | Never → 8 | Never → 13 | 21.6; 8.3 → 4.8; 1.5 | 0.36 → 0.46 |
+| A capped link, every other 20 s, for 60 s | → 10 | → 12 | → 3.1; 1.5 | → 0.28 |
+| 1 Mbit/s | 10 → 11 | 20 → 18 | 7.0; 1.6 → 4.9; 1.5 | 1.34 → 0.38 |
+| 5% loss, outbound | Never → 7 | Never → 13 | 1.6; 1.4 → 1.5; 1.5 | 0.26 → 0.23 |
+| 5% loss on one link | → Never | → Never | → 1.5; 1.5 | → 0.20 |
+| 20% loss, inbound | 8 → 5 | 16 → 10 | 1.6; 1.6 → 1.7; 1.5 | 0.53 → 0.24 |
+| A tenth of a core | 7 → 9 | Never → 12 | **2.7; 1.8 → 5.3; 1.5** | **0.27 → 0.76** |
+| Pauses, of the leader before and of a follower after | Never → 6 | Never → 12 | 2.2; 2.3 → 2.8; 1.2 | 0.56 → 0.63 |
+| Pauses of a gateway, likewise | Never → 8 | Never → 14 | 1.4; 1.5 → 1.2; 1.1 | 0.93 → 0.23 |
+| A follower's disk is capped | → 3 | → 7 | → 1.8; 1.4 | → 0.20 |
+| A follower's disk has 200 IOPS | → Never | → Never | → 1.4; 1.3 | → 0.20 |
+
+No healthy server was named, and no check failed. A steadily slow server that was named stayed named. The last case and the single lossy link cost nothing at this load.
+
+| In the simulator | Before | After |
+|---|---|---|
+| Equally slow disks under load: seeds of 24 in which a server reported a defect | 8 | 0 |
+| Equally slow links: seeds of 24 that repeated a transfer | 3 | 3 |
+| 25% loss at the ledger's leader: median of 60 seeds' longest wait; seeds over 3 s | 1.43 s; 2 | 1.52 s; 1 |
+| A leader with a tenth of its CPU: longest claim, for the ledger and a shard | 2.7 s in an earlier run | 4.1 and 3.1 s |
+
+## Misses
+
+- **The onset.** The logs had a verdict 2 to 6 s after a fault: a symptom, the backoff, a screening of 0.5 s, the trial and its references. A dead server is left after 1 s, so a p99 that includes the onset misses the goal of 1.5 times for a capped link, pauses and a lack of CPU. Only a member that races two gateways could match that.
+- **A tenth of the CPU (K928).** The trial runs on the starved node, and its verdict and the handover queue behind the claims. The onset was worse than before in the one real run. The followers would have to decide instead.
+- **1 Mbit/s (K927).** Each of 128 KiB in a socket takes a second, and the request for references and the report to members queue behind them.
+- **Long cycles of pauses (K926).** A late timer starts the trial just as the server resumes, and its two windows take 1 s. A record of past stalls would find them.
+- **Heavy loss (K925).** In the two traced seeds, the verdict came after 1.5 and 2.1 s, and the wait still exceeded 3 s, as in [K517](k517-packet-loss-tail.md).
+- **One core of eight** measured 0.99 cores against 3.8, which suffices for a verdict, but was not run as a fault. If it is a quota and not an affinity, the screening's 20 ms fit into one period and pass.
+- **A passed trial costs more.** COST

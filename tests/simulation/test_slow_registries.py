@@ -73,3 +73,8 @@ def test_most_leaders_must_agree_and_a_relapse_doubles_the_hold():
         verdict.record_notice("b", now)
         assert verdict.is_lagging(now + hold_seconds - 1)
         assert not verdict.is_lagging(now + hold_seconds)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="K928: the trial and the handover wait in the same backlog")
+def test_leader_with_a_tenth_of_its_cpu_stalls_no_claim_for_three_seconds():
+    assert measure_claims(FAULTS["cpu"], "ledger", 6).list_latencies(0).max() < 3
