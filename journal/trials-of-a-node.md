@@ -47,11 +47,12 @@ They come from the servers' logs of that run, and from `bodega bench --scenario 
 ## Results
 
 `bodega bench --scenario slow-server --parameters 4000000 --active-members 36 --sessions 128 --duration 25`, **one run each, on four cores of a busy machine**, with the disks' images in memory. At that size the capped link has 4.8 Mbit/s, so these runs do not test the margin at 200 Mbit/s; only the simulator does.
-"After" comes from four runs during the development, each before the last changes. Without a new fault, the p99 of uploads was 1.5 to 2.0 s, and that of claims 0.14 to 0.27 s. A phase has about 150 uploads, so its p99 is the onset. These figures show what is found, and are too few to claim a gain in time.
+"After" comes from five runs during the development, and only one counted the other traffic. Without a new fault, the p99 of uploads was 1.5 to 2.0 s, and that of claims 0.14 to 0.27 s. A phase has about 150 uploads, so its p99 is the onset. These figures show what is found, and are too few to claim a gain in time.
 
 | Case | Avoided, as `status` saw it, after s | Named after, s | Upload p99, s; the same from 10 s on | Claim p99, s |
 |---|---|---|---|---|
 | The leader is cut off | | | 2.8; 1.6 → 2.5; 1.2 | 0.25 → 0.22 |
+| A capped link, with the other traffic counted | → 9 | → 12 | → 5.3; 1.5 | → 0.80 |
 | A second capped link in a zone | Never → 8 | Never → 13 | 21.6; 8.3 → 4.8; 1.5 | 0.36 → 0.46 |
 | A capped link, every other 20 s, for 60 s | → 10 | → 12 | → 3.1; 1.5 | → 0.28 |
 | 1 Mbit/s | 10 → 11 | 20 → 18 | 7.0; 1.6 → 4.9; 1.5 | 1.34 → 0.38 |
@@ -81,4 +82,5 @@ No healthy server was named, and no check failed. A steadily slow server that wa
 - **Long cycles of pauses (K926).** A late timer starts the trial just as the server resumes, and its two windows take 1 s. A record of past stalls would find them.
 - **Heavy loss (K925).** In the two traced seeds, the verdict came after 1.5 and 2.1 s, and the wait still exceeded 3 s, as in [K517](k517-packet-loss-tail.md).
 - **One core of eight** measured 0.99 cores against 3.8, which suffices for a verdict, but was not run as a fault. If it is a quota and not an affinity, the screening's 20 ms fit into one period and pass.
-- **A passed trial costs more.** COST
+- **A passed trial costs more.** Nine trials on an idle cluster took 0.07 to 0.6 CPU-seconds each, in four noisy measurements on a busy machine, against 0.04 and 0.27 before. Their rate at full size is not measured.
+- **Trials on equally full links** cause or accompany one repeated transfer in an eighth of the seeds, as before. Letting a reference use two peers instead of three did not change that share.
