@@ -71,7 +71,7 @@ No healthy server was named, and no check failed. A steadily slow server that wa
 |---|---|---|
 | Equally slow disks under load: seeds of 24 in which a server reported a defect | 8 | 0 |
 | Equally slow links: seeds of 24 that repeated a transfer | 3 | 3 |
-| 25% loss at the ledger's leader: median of 60 seeds' longest wait; seeds over 3 s | 1.43 s; 2 | 1.52 s; 1 |
+| 25% loss at the ledger's leader: median of 60 seeds' longest wait; seeds over 3 s | 1.43 s; 2 | 1.61 s; 2 |
 | A leader with a tenth of its CPU: longest claim, for the ledger and a shard | 2.7 s in an earlier run | 4.1 and 3.1 s |
 
 ## Misses

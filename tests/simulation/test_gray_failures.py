@@ -180,7 +180,7 @@ def test_packet_loss_stays_within_the_limits_with_another_seed(monkeypatch):
 
 @pytest.mark.xfail(raises=AssertionError, reason="K925: retransmissions have no bound; rare among seeds")
 def test_packet_loss_stays_within_the_limits_with_an_unlucky_seed(monkeypatch):
-    monkeypatch.setattr(check_scenario, "__defaults__", (15,))
+    monkeypatch.setattr(check_scenario, "__defaults__", (19,))
     test_no_claim_or_update_waits_three_seconds(lose_packets)
 
 
