@@ -49,8 +49,10 @@ from bodega.protocol.model.aggregator_messages import (
     CheckActivity,
     FoldedSlice,
     FoldSlice,
+    ListCachedSlices,
     ListInitialSlices,
     PrepareSlices,
+    ReadCachedSlice,
 )
 from bodega.protocol.model.anchors import MAX_STEP_COUNT
 from bodega.protocol.model.blob_sizes import estimate_update_bytes, estimate_version_bytes
@@ -58,6 +60,7 @@ from bodega.protocol.model.encodings import get_upload_encoding
 from bodega.protocol.model.sampled_blocks import SAMPLE_DIVISORS
 from bodega.protocol.run.features import DIFFERENCE_DOWNLOADS, LOGGED_VERSIONS, SAMPLED_UPLOADS
 from bodega.protocol.run.manifest import Aggregation
+from bodega.protocol.stores.store_messages import BlobChunk
 from bodega.protocol.topology import ProcessRole
 from bodega.protocol.versions import CLUSTER_VERSION_6
 from bodega.runtime.tasks import cancel_futures
@@ -126,6 +129,8 @@ class Aggregator:
             FoldSlice: self._fold_slice,
             PrepareSlices: self._prepare_slices,
             ListInitialSlices: self._list_initial_slices,
+            ListCachedSlices: self._list_cached_slices,
+            ReadCachedSlice: self._read_cached_slice,
             CheckActivity: self._check_activity,
             ActivateAggregator: self._activate,
         }
@@ -176,6 +181,12 @@ class Aggregator:
 
     async def _list_initial_slices(self, peer: Peer, request: ListInitialSlices) -> list[int]:
         return self._worker.initial_model.list_indexes()
+
+    async def _list_cached_slices(self, peer: Peer, request: ListCachedSlices) -> dict[int, bytes]:
+        return self._worker.list_cached_digests()
+
+    async def _read_cached_slice(self, peer: Peer, request: ReadCachedSlice) -> BlobChunk:
+        return self._worker.read_cached_slice(request)
 
     def _delete_initial_model(self) -> None:
         if self._newest_version is not None and self._context.cluster_version >= CLUSTER_VERSION_6:

@@ -32,13 +32,21 @@ from bodega.aggregation.slice_cache import (
 from bodega.aggregation.slice_loader import get_slice_digests, load_slice
 from bodega.aggregation.update_reader import UpdateReader
 from bodega.protocol.blobs import BlobKind, UploadedBlob, format_model_blob_name
-from bodega.protocol.errors import BodegaError
+from bodega.protocol.errors import BodegaError, NotFoundError
 from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
-from bodega.protocol.model.aggregator_messages import AnchorAction, FoldedSlice, FoldSlice, PrepareSlices
+from bodega.protocol.limits import MAX_BLOB_CHUNK_BYTES
+from bodega.protocol.model.aggregator_messages import (
+    AnchorAction,
+    FoldedSlice,
+    FoldSlice,
+    PrepareSlices,
+    ReadCachedSlice,
+)
 from bodega.protocol.model.encodings import find_rounded_names
 from bodega.protocol.model.slices import ModelLayout
 from bodega.protocol.run.run_parameters import check_aggregation
 from bodega.protocol.stores.buffers import BlobData
+from bodega.protocol.stores.store_messages import BlobChunk
 from bodega.protocol.tensors import Tensors, view_file
 from bodega.protocol.topology import ProcessRole
 from bodega.runtime.tasks import cancel_futures
@@ -91,6 +99,17 @@ class SliceWorker:
             "cached_slice_bytes": self._cache.byte_count,
         }
 
+    def list_cached_digests(self) -> dict[int, bytes]:
+        states = map(self._cache.get_state, range(len(self.layout.slices)))
+        return {index: state.digests.weights for index, state in enumerate(states) if state}
+
+    def read_cached_slice(self, request: ReadCachedSlice) -> BlobChunk:
+        state = self._cache.get_state(index := request.slice_index)
+        if state is None or state.digests.weights != request.digest:
+            raise NotFoundError(f"slice {index} with digest {request.digest.hex()} is not in memory")
+        data = self.layout.encode_slice(index, state.model)
+        return BlobChunk(len(data), data.read_range(request.offset, MAX_BLOB_CHUNK_BYTES))
+
     def prepare_slices(self, request: PrepareSlices) -> None:
         if request.base.version <= self._folded_version:  # A FoldSlice has overtaken the request.
             return
@@ -132,6 +151,7 @@ class SliceWorker:
 
     def _set_base(self, base: ModelVersion | None) -> None:
         if base == self._base:
+            self._base = base  # The next comparison with this object then checks only identities.
             return
         self._base, self._progress, self._may_fold_early = base, None, True
         self._queued_folds.clear()

@@ -13,6 +13,7 @@ from bodega.client.blocking_client import download_model
 from bodega.client.models.model_export import ExportedModel, export_model
 from bodega.cluster.access.members import escape_name
 from bodega.cluster.access.roster_exchange import fetch_merged_roster
+from bodega.cluster.cached_weights import copy_cached_weights
 from bodega.cluster.directory import ClusterDirectory
 from bodega.cluster.health.history_check import check_ledger_history
 from bodega.cluster.health.update_reports import iter_update_reports
@@ -76,6 +77,7 @@ def export_as_operator(
                 version,
                 allow_incomplete=allow_incomplete,
                 replay=functools.partial(replay_model, plan.model_schema),
+                copy_cached=copy_cached_weights,
             )
 
     _print_exported_model(asyncio.run(export_version()))

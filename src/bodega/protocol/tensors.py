@@ -120,6 +120,18 @@ def encode_header(schema: Mapping[str, TensorSpec], metadata: dict[str, str] | N
     return len(header).to_bytes(_LENGTH_BYTES, "little") + header
 
 
+def encode_metadata_prefix(metadata: Mapping[str, str]) -> bytes:
+    """Return the start of a header with `metadata`. Its length keeps the tensors behind it aligned."""
+    prefix = msgspec.json.encode({_METADATA_KEY: metadata})[:-1]
+    return prefix + b" " * (-len(prefix) % 8)
+
+
+def insert_metadata_prefix(data: TensorBuffer, prefix: bytes) -> bytes:
+    """Return the bytes that replace the length and the opening brace of `data`, which has no metadata."""
+    header_length = int.from_bytes(data[:_LENGTH_BYTES], "little") + len(prefix)
+    return header_length.to_bytes(_LENGTH_BYTES, "little") + prefix + b","
+
+
 def view_bytes(tensor: NDArray[Any]) -> memoryview:
     """Copies only a tensor that is big-endian or not contiguous."""
     if tensor.dtype.byteorder == ">":

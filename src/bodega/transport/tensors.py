@@ -123,9 +123,15 @@ async def download_model(router: Router, version: ModelVersion, is_exact: bool =
 
 
 async def download_model_file(
-    router: Router, version: ModelVersion, descriptor: int, is_exact: bool = True, *, can_restart: bool = True
+    router: Router,
+    version: ModelVersion,
+    descriptor: int,
+    is_exact: bool = True,
+    *,
+    can_restart: bool = True,
+    file_offset: int = 0,
 ) -> None:
-    """Like `download_model`, into a file that is not longer than the model. It is not synced.
+    """Like `download_model`, to `file_offset` of a file that does not extend beyond it. It is not synced.
 
     See VersionReader for `can_restart`.
     """
@@ -133,7 +139,7 @@ async def download_model_file(
         router,
         version,
         is_exact,
-        lambda offset, data, _: Disk().write_at(descriptor, data, offset),
+        lambda offset, data, _: Disk().write_at(descriptor, data, file_offset + offset),
         can_restart,
     )
 

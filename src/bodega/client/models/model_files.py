@@ -159,7 +159,19 @@ def _normalize_rope_settings(config: Mapping[str, Any]) -> Mapping[str, Any]:
 
 
 def write_exported_model(path: Path, tensors: Tensors, metadata: Mapping[str, str]) -> None:
-    """Write the run's metadata too, so that a run that starts from this file has the same fingerprint.
+    tensors, metadata = convert_for_export(path, tensors, metadata)
+    write_model_file(path, view_file(tensors, create_export_metadata(metadata)))
+
+
+def create_export_metadata(metadata: Mapping[str, str]) -> dict[str, str]:
+    """It includes the run's metadata, so that a run that starts from the file has the same fingerprint."""
+    return {**_FRAMEWORK_METADATA, **metadata}
+
+
+def convert_for_export(
+    path: Path, tensors: Tensors, metadata: Mapping[str, str]
+) -> tuple[Tensors, Mapping[str, str]]:
+    """Return the tensors and the metadata for `path`, which are the arguments unless they need a conversion.
 
     Under PEFT's file name, the tensors get the names that PEFT expects, and its configuration is added.
     Under the file name of Transformers, they get the layout of `save_pretrained`, and the configuration files
@@ -177,7 +189,7 @@ def write_exported_model(path: Path, tensors: Tensors, metadata: Mapping[str, st
                 write_model_file(path.with_name(name), BufferList([text.encode()]))
     elif any(_CHECKPOINT_PREFIX in name for name in tensors):
         tensors, metadata = _remove_checkpoint_prefixes(tensors, metadata)
-    write_model_file(path, view_file(tensors, {**_FRAMEWORK_METADATA, **metadata}))
+    return tensors, metadata
 
 
 def _remove_checkpoint_prefixes(

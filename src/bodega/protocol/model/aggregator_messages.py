@@ -1,4 +1,4 @@
-"""Requests between aggregators."""
+"""Requests to aggregators."""
 
 import enum
 
@@ -6,7 +6,8 @@ import msgspec
 
 from bodega.protocol.blobs import UploadedBlob
 from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
-from bodega.protocol.request import NODES, Count, Request
+from bodega.protocol.request import NODES, OPERATORS, Count, Digest, Request
+from bodega.protocol.stores.store_messages import BlobChunk
 
 
 class AnchorAction(enum.StrEnum):
@@ -70,6 +71,21 @@ class ListInitialSlices(Request[list[int]]):
     """Return the indexes of the slices of version 0 that this aggregator has. From cluster version 6."""
 
     roles = NODES
+
+
+class ListCachedSlices(Request[dict[int, bytes]]):
+    """Return the digests of the weights in this aggregator's memory, by slice index. From version 6."""
+
+    roles = OPERATORS
+
+
+class ReadCachedSlice(Request[BlobChunk]):
+    """Read MAX_BLOB_CHUNK_BYTES of those weights, or raise NotFoundError. From cluster version 6."""
+
+    roles = OPERATORS
+    slice_index: Count
+    digest: Digest
+    offset: Count
 
 
 class CheckActivity(Request[bool]):
