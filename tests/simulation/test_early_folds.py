@@ -133,6 +133,30 @@ async def test_the_slices_of_a_killed_owner_get_the_same_bits(harness, victim_in
         await check_next_version(harness, await submit_tasks(tasks[4:9]))
 
 
+@simulate(aggregation=Aggregation.MEAN, node_count=1, aggregator_count=3, lease_seconds=600.0)
+async def test_a_standby_takes_over_before_a_version_is_due_only_from_a_dead_aggregator(harness):
+    cluster = harness.cluster
+    first, *others = (
+        cluster.servers[name] for name in cluster.router.topology.get_process_names("aggregator")
+    )
+
+    def list_metrics(name):
+        return [server.server.service.get_metrics()[name] for server in others]
+
+    async with start_tasks(harness) as tasks:
+        await submit_tasks(tasks[:2])
+        await asyncio.sleep(30)
+        assert list_metrics("is_active") == [0, 0]
+        first.kill()
+        await asyncio.sleep(20)
+        assert list_metrics("is_active") == [1, 0]
+        update_number = await submit_tasks(tasks[2:4])
+        assert (await fetch_newest_version(harness)).version == 0
+        assert sum(list_metrics("cached_slice_count")) == SLICE_COUNT
+        await check_next_version(harness, update_number)
+    assert list_metrics("late_additions_total") == [0, 0]
+
+
 @pytest.fixture
 def shrink_cache(monkeypatch):
     monkeypatch.setattr(slice_worker, "plan_memory", lambda *_: MemoryBudget(1, 200_000))

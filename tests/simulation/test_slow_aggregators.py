@@ -108,6 +108,21 @@ def test_equally_slow_owners_get_no_second_fold(monkeypatch):
     check_scenario(monkeypatch, scenario)
 
 
+def test_the_later_of_two_active_aggregators_stands_by_during_a_long_version(monkeypatch):
+    async def scenario(cluster, folds):
+        folds.slice_seconds = dict.fromkeys(NAMES, 9.0)
+        await cluster.servers[NAMES[2]].server.service._activate(None, None)
+        await asyncio.sleep(3)
+        publication = asyncio.create_task(folds.publish_version())
+        await asyncio.sleep(1.5)
+        assert folds.list_active_names() == [NAMES[0], NAMES[2]]
+        await asyncio.sleep(5)
+        assert folds.list_active_names() == NAMES[:1]
+        assert await publication < 12
+
+    check_scenario(monkeypatch, scenario)
+
+
 def test_active_aggregator_on_a_slow_node_hands_over_without_delaying_a_version(monkeypatch):
     async def scenario(cluster, folds):
         await folds.publish_version()

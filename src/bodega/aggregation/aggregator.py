@@ -15,11 +15,13 @@ import asyncio
 import contextlib
 import itertools
 import logging
-from collections.abc import Iterable
+from collections.abc import Coroutine, Iterable
+from typing import Any
 
 import msgspec
 
 from bodega.aggregation.initial_version import SHARE_SLICE_TIMEOUT_SECONDS, DiskSpaceCheck, ShareUploader
+from bodega.aggregation.progress_reporter import ProgressReporter
 from bodega.aggregation.replay import has_round_end
 from bodega.aggregation.settings import AggregatorSettings
 from bodega.aggregation.slice_scheduler import SliceScheduler
@@ -63,7 +65,7 @@ from bodega.protocol.run.manifest import Aggregation
 from bodega.protocol.stores.store_messages import BlobChunk
 from bodega.protocol.topology import ProcessRole
 from bodega.protocol.versions import CLUSTER_VERSION_6
-from bodega.runtime.tasks import cancel_futures
+from bodega.runtime.tasks import cancel_futures, cancel_tasks
 from bodega.transport.accepted_updates import LIST_PAGE_UPDATES, call_ledger, list_updates
 from bodega.transport.blobs import RECEIPT_TIMEOUT_SECONDS
 from bodega.transport.server import Handlers
@@ -78,6 +80,8 @@ _POLL_SECONDS = 2.0
 # of a version's updates, but only for a bounded time.
 _EARLY_FOLDS_PER_VERSION = 8
 _MIN_EARLY_FOLD_SECONDS, _MAX_EARLY_FOLD_SECONDS = 0.5, 10.0
+# Before a version is due, a standby waits for this multiple of `takeover_seconds` without a report.
+_EARLY_TAKEOVER_FACTOR = 5
 _MIN_BYTES_PER_SECOND = 10e6  # A slice that takes longer than this implies counts as stuck.
 # Only a publication frees the stores' space, so a large backlog is divided among several versions. A version
 # holds at most this many bytes of updates, but may always hold the minimum count.
@@ -118,6 +122,7 @@ class Aggregator:
         self._progress_deadline = 0.0  # While active: when the current step should have ended.
         self._is_link_slow = False  # To the ledger. A standby then competes although each step is in time.
         self._is_blocked = False
+        self._yielded_version = -1  # The last one that this process has left to a competing peer.
         self._is_model_cached = False  # By the owners, after the last version that this process has computed.
         self._published_version_count = 0
         self._logged_version_count = 0
@@ -250,13 +255,18 @@ class Aggregator:
         return replies
 
     async def _wait_as_standby(self, version: ModelVersion | None) -> bool:
-        """Return whether the version after `version` is due and no other aggregator is working on it."""
-        if not _is_version_due(await self._wait_for_due_version()):
+        """Return whether the version after `version` needs work that no other aggregator is doing."""
+        if not self._needs_active_aggregator(await self._wait_for_due_version()):
             return False
         await asyncio.sleep(self._settings.takeover_seconds)
         state = await call_ledger(self._router, GetAggregationState())
         is_folding = self._is_sliced and state.idle_seconds < self._settings.takeover_seconds
-        if state.model != version or is_folding or self._is_active:
+        if (
+            state.model != version
+            or is_folding
+            or self._is_active
+            or not self._needs_active_aggregator(state)
+        ):
             return False
         if any((replies := await self._check_peers(self._list_peers())).values()):
             return False
@@ -265,19 +275,57 @@ class Aggregator:
         self._is_active = not any((await self._check_peers(replies)).values())
         return self._is_active
 
+    @property
+    def _folds_early(self) -> bool:
+        return self._is_sliced and self._context.cluster_version >= CLUSTER_VERSION_6
+
+    def _needs_active_aggregator(self, state: AggregationState) -> bool:
+        """Early folds need one too: they load the slices of lost owners before a version waits for that."""
+        is_abandoned = state.idle_seconds >= _EARLY_TAKEOVER_FACTOR * self._settings.takeover_seconds
+        has_backlog = state.accepted_count > state.aggregated_count
+        return _is_version_due(state) or (self._folds_early and has_backlog and is_abandoned)
+
+    async def _publish_or_yield(self, publication: Coroutine[Any, Any, None]) -> None:
+        """Run `publication`, but stand by if a peer with an earlier name is active too.
+
+        Standbys that miss each other's replies take over together, and would each fold the whole version.
+        This happens only once per version, since that peer may report progress that is not its own.
+        """
+        version = self._newest_version.version + 1 if self._newest_version else 0
+        if not self._is_sliced or version == self._yielded_version:
+            await publication
+            return
+        tasks = asyncio.create_task(publication), asyncio.create_task(self._wait_for_earlier_active_peer())
+        try:
+            await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            await cancel_tasks(tasks)
+        if not tasks[0].cancelled():
+            tasks[0].result()
+            return
+        logger.info("%s is active too; leaving model version %d to it", tasks[1].result(), version)
+        self._is_active, self._is_blocked, self._yielded_version = False, False, version
+
+    async def _wait_for_earlier_active_peer(self) -> str:
+        while True:
+            await asyncio.sleep(self._settings.takeover_seconds)
+            replies = await self._check_peers(name for name in self._list_peers() if name < self._name)
+            if names := [name for name, is_active in replies.items() if is_active]:
+                return min(names)
+
     async def _publish_versions(self) -> None:
         """Publish versions until another aggregator publishes one, or the ledger is restored."""
         loop = asyncio.get_running_loop()
         prepared_state: AggregationState | None = None
         preparation_time, has_backlog = 0.0, False
+        heartbeat = ProgressReporter(self._router)
         while self._is_active:
             self._expect_progress(_POLL_SECONDS)
             await self._hand_over_if_reported()
             if not self._is_active:
                 return
             self._delete_initial_model()
-            folds_early = self._is_sliced and self._context.cluster_version >= CLUSTER_VERSION_6
-            if folds_early:
+            if folds_early := self._folds_early:
                 state = await self._wait_for_updates(has_backlog or not prepared_state)
             else:
                 state = await self._wait_for_due_version()
@@ -285,11 +333,13 @@ class Aggregator:
                 self._become_standby()
                 return
             if state.model is None:
-                await self._publish_initial_version(state)
+                await self._publish_or_yield(self._publish_initial_version(state))
                 continue
             has_backlog = state.accepted_count > state.aggregated_count
             if not _is_version_due(state):
                 self._is_blocked = False
+                if folds_early and has_backlog:
+                    heartbeat.report_progress()
                 if folds_early and _is_early_fold_due(state, prepared_state, loop.time() - preparation_time):
                     updates = await self._list_version_updates(state)
                     self._scheduler.prepare_slices(self._trim_base(state.model), updates, self._list_peers())
@@ -302,7 +352,7 @@ class Aggregator:
             start_time = loop.time()
             followers = [asyncio.create_task(self._follow_owners())] if self._is_sliced else []
             try:
-                await self._publish_version(state, updates)
+                await self._publish_or_yield(self._publish_version(state, updates))
             finally:
                 cancel_futures(followers)
             if self._is_active and self._aggregation == Aggregation.SUM:
