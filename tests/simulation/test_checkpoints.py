@@ -5,13 +5,16 @@ import errno
 import functools
 import shutil
 
+import numpy as np
 import pytest
 
 from bodega.aggregation import aggregator, replay
+from bodega.aggregation.slice_worker import SliceWorker
 from bodega.client.models import model_copy
 from bodega.client.models.model_export import export_model, list_retained_versions
 from bodega.cluster.audit.checks import find_version_errors
 from bodega.cluster.backup.cut import fetch_cut, fetch_ledger_state
+from bodega.cluster.cached_weights import copy_cached_weights
 from bodega.cluster.model_replay import replay_model, verify_log_sample
 from bodega.cluster.operations.lost_updates import find_lost_updates
 from bodega.node.blob_copies import count_version_copies
@@ -27,7 +30,8 @@ from bodega.protocol.ledger_messages import (
 )
 from bodega.protocol.run.features import LOGGED_VERSIONS
 from bodega.protocol.run.manifest import Aggregation
-from bodega.protocol.tensors import describe_tensors, view_tensors
+from bodega.protocol.stores.store_messages import BlobChunk
+from bodega.protocol.tensors import describe_tensors, read_metadata, view_tensors
 from bodega.store.space_limits import SpaceLimits
 from bodega.transport.accepted_updates import list_updates
 from bodega.transport.tensors import download_model
@@ -126,6 +130,54 @@ async def test_the_operator_exports_every_aggregated_update_without_an_aggregato
         assert all(copies.copy_count for copies in await count_version_copies(router, router.topology))
         with pytest.raises(NotFoundError, match="newest stored model version has only 4 of the 7"):
             await export_model(router, tmp_path / "of-a-member", {})
+
+
+@pytest.mark.parametrize("fault", [None, "restart", "wrong bytes"])
+@simulate_two_aggregators
+async def test_the_operator_waits_for_a_checkpoint_only_if_the_owners_cannot_deliver(
+    harness, tmp_path, monkeypatch, fault
+):
+    router, path, read_slice = harness.cluster.router, tmp_path / "cached", SliceWorker.read_cached_slice
+
+    def read_zeros(worker, request):
+        chunk = read_slice(worker, request)
+        return BlobChunk(chunk.byte_count, bytes(len(chunk.data))) if request.slice_index == 2 else chunk
+
+    async with harness.create_client(create_texts(20)) as client:
+        logged = await train_tasks(harness, client.iter_tasks(1), 2)
+        if fault == "restart":
+            list_aggregators(harness)[1].kill()
+            list_aggregators(harness)[1].start()
+        elif fault:
+            monkeypatch.setattr(SliceWorker, "read_cached_slice", read_zeros)
+        exported = await export_model(
+            router, path, {}, replay=replay_weights, copy_cached=copy_cached_weights
+        )
+        assert (await router.call_leader(GetModelVersion())).is_logged == (fault is None)
+        assert (exported.version, exported.update_count) == (logged.version + bool(fault), 2)
+        assert path.read_bytes() == await export_weights(harness, tmp_path, logged.version)
+
+
+@pytest.mark.parametrize("value", ["", "a", 'é"}' * 50])
+@simulate_two_aggregators
+async def test_an_export_with_metadata_is_written_once(harness, tmp_path, monkeypatch, value):
+    router, path = harness.cluster.router, tmp_path / "output" / "model"
+    path.parent.mkdir()
+    monkeypatch.setattr("bodega.client.models.model_export.write_model_file", None)
+    async with harness.create_client(create_texts(20)) as client:
+        logged = await train_tasks(harness, client.iter_tasks(1), 2)
+        expected = view_tensors(await export_weights(harness, tmp_path, logged.version))
+        for options in (
+            {"version": logged.version, "replay": replay_weights},
+            {"copy_cached": copy_cached_weights},
+            {},
+        ):
+            await export_model(router, path, {"key": value}, **options)
+            data = path.read_bytes()
+            assert read_metadata(data) == {"format": "pt", "key": value}
+            assert int.from_bytes(data[:8], "little") % 8 == 0
+            np.testing.assert_equal(view_tensors(data), expected)
+            assert list(path.parent.iterdir()) == [path]
 
 
 @pytest.mark.parametrize("limit_name", ["count", "bytes"])

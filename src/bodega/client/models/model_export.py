@@ -17,7 +17,13 @@ from bodega.client.models.model_files import (
     create_export_metadata,
     write_model_file,
 )
-from bodega.protocol.errors import BodegaError, InputError, NotFoundError, OutcomeUnknownError
+from bodega.protocol.errors import (
+    CorruptionError,
+    InputError,
+    NotFoundError,
+    OutcomeUnknownError,
+    RetryableError,
+)
 from bodega.protocol.ledger_messages import (
     AggregationState,
     GetAggregationState,
@@ -150,7 +156,7 @@ async def download_final_model(
     if download_cached and newest and newest.is_logged and newest.last_update_number >= accepted_count:
         try:
             return newest, await download_cached(router, newest)
-        except BodegaError as error:
+        except (CorruptionError, NotFoundError, RetryableError) as error:
             logger.info("waiting for a checkpoint of model version %d: %s", newest.version, error)
         newest = await _wait_for_version(router, accepted_count, is_checkpoint=True)
     aggregated_count = newest.checkpoint.last_update_number if newest else 0
