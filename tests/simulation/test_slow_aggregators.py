@@ -112,7 +112,6 @@ def test_the_later_of_two_active_aggregators_stands_by_during_a_long_version(mon
     async def scenario(cluster, folds):
         folds.slice_seconds = dict.fromkeys(NAMES, 9.0)
         await cluster.servers[NAMES[2]].server.service._activate(None, None)
-        await asyncio.sleep(3)
         publication = asyncio.create_task(folds.publish_version())
         await asyncio.sleep(1.5)
         assert folds.list_active_names() == [NAMES[0], NAMES[2]]
