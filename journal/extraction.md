@@ -10,7 +10,7 @@ and `<choice>` would give both spellings in a row. [extraction.md](../docs/extra
 | Question | Chosen | Rejected, and why |
 |---|---|---|
 | A command or a source format | A command | As a format, these rules would decide the records' tags, and could never be improved within a run. |
-| The parser | Expat, from the standard library. It streams, opens nothing itself, and reports each entity declaration, which is refused. | lxml would be a new dependency. A tolerant HTML parser for EPUB would guess where the format requires XML. |
+| The parser | Expat, from the standard library. It streams, opens nothing itself, and reports each entity declaration. That of a general entity is refused. | lxml would be a new dependency. A tolerant HTML parser for EPUB would guess where the format requires XML. |
 | Notes | After their paragraph | In place, they change the sentence around them. Dropped by default, they would be lost without a sign. |
 | An ALTO document | A directory | With one per page, each sentence that crosses a page would match no other edition. |
 | A hyphen that the file does not explain | It stays, without the space | Deleting it turns `well-known` into `wellknown`. Identity ignores it either way. |
@@ -22,6 +22,9 @@ and `<choice>` would give both spellings in a row. [extraction.md](../docs/extra
 | 99 novels of ELTeC-eng (COST Action CA16204), and 51 works of DiBiLit (Deutsches Textarchiv) | The output has exactly the 62 million characters other than white space that ElementTree finds in their `text` elements. |
 | A book of the Text Creation Partnership; *Macbeth* of DraCor | Read in samples. The play has one element per token, and its indentation leaves a space after `(`. |
 | Newspaper pages of the British Library (Living with Machines' alto2txt) and of the Berlin State Library (ALTO's reference samples) | Read in samples. The first version joined each word after a divided one to it, as in `gebliebenund`. |
+| The Perseus Digital Library's English and Latin collections | The first version refused 114 files of TEI P4, which selects its DTD's modules with parameter entities. Those are now ignored, as are unknown entities in the header, and 106 of the files are read. |
+| Articles that GROBID has converted | Their captions are `figDesc` elements, which the first version dropped. The parts of a name in their bibliographies have no white space between them, and stay joined. |
+| CREMMA Medieval (HTR-United) | Each of its 279 pages has two ALTO files, so the first version wrote every page twice without a message. That is now a warning and no refusal, since a script that reuses an image's name gives the same sign. |
 | The 45 EPUB 3 samples of the IDPF | None was refused. The first version dropped inline SVG, which holds all the text of one comic. |
 
 One member then trained the British Library's pages, that book and two packagings of *Moby-Dick* in a run of passages: 24,337 passages, of which 13,548 were distinct.

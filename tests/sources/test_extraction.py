@@ -82,6 +82,7 @@ def create_epub(*bodies, doctype=""):
         ('<p>in\n<lb break="no"/> side<lb/>well-\n<lb/>known - <lb/>x</p>', "inside well-known - x"),
         ("<p>Ge\u00ad<lb/>\n<fw>12 HEAD</fw><pb/>schichte</p>", "Geschichte"),
         ('<p>Trea<g ref="char:EOLhyphen"/>sure <gap><desc>1 word</desc></gap></p>', "Treasure …"),
+        ("<p>A<figure><head>Fig. 1</head><figDesc>B</figDesc></figure>.</p>", "A.\n\nFig. 1\n\nB"),
         ("<sp><speaker>A</speaker>\n<l>One</l> <l>Two</l></sp>", "A\nOne\nTwo"),
         ('<p><w>Yes</w> <pc join="left">,</pc> <w>no</w></p>', "Yes, no"),
         ("<p>A<note><p>B<note>C</note></p><p>D</p></note> e.</p><p>F</p>", "A e.\n\nB\n\nC\n\nD\n\nF"),
@@ -108,6 +109,14 @@ def test_declared_encoding_is_used(extract_files, encoding):
 def test_default_attributes_of_a_dtd_are_not_copied(extract_files):
     doctype = '<!DOCTYPE TEI [<!ATTLIST lb break CDATA "no">]>'
     assert extract_files({"book.xml": doctype + create_tei("a<lb/>b")}) == ["a b"]
+
+
+def test_tei_p4_may_declare_parameter_entities_and_use_unknown_ones_in_its_header(extract_files):
+    text = (
+        '<!DOCTYPE TEI.2 SYSTEM "tei2.dtd" [<!ENTITY % TEI.XML "INCLUDE"><!ENTITY % prose SYSTEM "prose.dtd">'
+        "%prose;]><TEI.2><teiHeader>&publisher;</teiHeader><text><p>caf&eacute;</p></text></TEI.2>"
+    )
+    assert extract_files({"book.xml": text}) == ["café"]
 
 
 def test_long_document_is_divided_between_paragraphs(extract_files, monkeypatch):
@@ -185,6 +194,25 @@ def test_alto_sentence_continues_past_notes_and_running_heads(extract_files):
     assert extract_files(files) == ["It was late.\n\nA note.\n\nEnd.", "other"]
 
 
+@pytest.mark.parametrize(
+    ("images", "is_repeated"),
+    [
+        ([("a.tif", 0), ("a.tif", 0)], True),
+        ([("a.tif", 0), ("a.tif", 1)], False),
+        ([("a.tif", 0), ("b.tif", 0)], False),
+        ([("", 0), ("", 0)], False),
+    ],
+)
+def test_two_alto_files_of_one_image_are_reported(tmp_path, images, is_repeated):
+    paths = [tmp_path / "a.corrected.xml", tmp_path / "a.xml"]
+    for path, (image_name, page_index) in zip(paths, images, strict=True):
+        page = create_alto(create_block("Text."), header=f"<fileName>{image_name}</fileName>")
+        path.write_text(page.replace("<Page>", f'<Page PHYSICAL_IMG_NR="{page_index}">'))
+    result = run_command("extract", tmp_path, "--output", tmp_path / "output.jsonl", "--json")
+    assert json.loads(result.stdout)["repeated_pages"] == [list(map(str, paths))] * is_repeated
+    assert ("name the same image" in result.stderr) == is_repeated
+
+
 def test_epub_follows_its_spine(extract_files):
     book = create_epub(
         '<nav><p>Contents</p></nav><h1>One</h1><p>A&nbsp;<ruby>漢<rt>kan</rt></ruby><a e:type="noteref">1</a>'
@@ -208,6 +236,8 @@ INVALID_FILES = {
     "declares the entity 'a'": '<!DOCTYPE TEI [<!ENTITY a "aaaa">]>' + create_tei("&a;"),
     "declares the entity 'b'": '<!DOCTYPE TEI [<!ENTITY b SYSTEM "other.txt">]>' + create_tei("&b;"),
     "unknown entity &c;": '<!DOCTYPE TEI SYSTEM "other.dtd">' + create_tei("&c;"),
+    "unknown entity &d;": """<!DOCTYPE TEI [<!ENTITY % p "<!ENTITY d 'x'>">%p;]>""" + create_tei("&d;"),
+    "illegal parameter entity reference": '<!DOCTYPE TEI [<!ENTITY % p "x"><!ENTITY % q "%p;%p;">]><TEI/>',
     "cannot be parsed as XML: no element found: line 1": create_tei("<p>Lost</p>" * 9000)[:-6],
     "multi-byte encodings": '<?xml version="1.0" encoding="Shift_JIS"?><TEI/>',
     "namespace of over 1,024": create_tei(f'<p xmlns="{"a" * 1025}"/>'),

@@ -50,6 +50,13 @@ def extract_text(
             print_progress(f"Skipped: {error}")
         for name in report.empty_works:
             print_progress(f"Warning: {name} has no text")
+        if report.repeated_pages:
+            first_path, second_path = report.repeated_pages[0]
+            print_progress(
+                f"Warning: {len(report.repeated_pages):,} ALTO files name the same image as an earlier one, "
+                f"as {second_path} and {first_path} do. The output has the text of both; if they transcribe "
+                "the same page, pass only one of them"
+            )
         if report.ignored_paths:
             print_progress(
                 f"Ignored {len(report.ignored_paths):,} other files, such as {report.ignored_paths[0]}"

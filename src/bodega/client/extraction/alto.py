@@ -1,6 +1,7 @@
 """Reads the pages of ALTO 1 to 4 files, in the reading order and with the hyphenation that they state."""
 
 import dataclasses
+import itertools
 import re
 from collections.abc import Iterable, Iterator
 from typing import IO, NamedTuple
@@ -122,6 +123,17 @@ def _iter_pages(stream: IO[bytes]) -> Iterator[list[_Word]]:
                 )
                 yield sorted(words, key=lambda word: word.rank)
                 element_count = 0
+
+
+def read_image_key(stream: IO[bytes]) -> tuple[str, str] | None:
+    """Return the name of the file's source image, if it states one, and the index of its first page there."""
+    image_name = ""
+    for event, following in itertools.pairwise(iter_events(stream, chunk_bytes=4096)):
+        if isinstance(event, tuple) and event[0] == "fileName" and isinstance(following, str):
+            image_name = following.strip()
+        elif isinstance(event, tuple) and event[0] == "Page":
+            return (image_name, event[1].get("PHYSICAL_IMG_NR", "")) if image_name else None
+    return None
 
 
 class _Flow:

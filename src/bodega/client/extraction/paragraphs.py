@@ -5,7 +5,7 @@ import re
 from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
-from bodega.client.extraction.xml_events import Attributes, Event, ExtractionError
+from bodega.client.extraction.xml_events import Attributes, Event, ExtractionError, UnknownEntity
 from bodega.client.sources.payloads import MAX_RECORD_BYTES
 
 # XML cannot contain these characters, so they can mark positions in its text.
@@ -122,6 +122,8 @@ def iter_paragraphs(
         parent = styles[-1]
         if isinstance(event, str):
             if parent.role is not Role.SKIPPED and parent.role is not Role.CHOICE:
+                if isinstance(event, UnknownEntity):
+                    raise ExtractionError(event)
                 buffers[-1].append_text(event.translate(_KEPT_SPACES) if preformatted_depth else event)
         elif event is not None:
             style = SKIPPED if parent.role is Role.SKIPPED else get_style(*event)

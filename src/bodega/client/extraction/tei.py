@@ -13,14 +13,14 @@ _STYLES = paragraphs.index_styles(
     {
         Style(Role.DOCUMENT): "TEI TEI.2",
         paragraphs.BLOCK: "ab argument back body byline castList closer dateline div div0 div1 div2 div3 "
-        "div4 div5 div6 div7 docImprint entry epigraph front head lg list listBibl opener p postscript sp "
-        "table text titlePage titlePart trailer u",
+        "div4 div5 div6 div7 docImprint entry epigraph figDesc front head lg list listBibl opener p "
+        "postscript sp table text titlePage titlePart trailer u",
         paragraphs.LINE: "addrLine castItem item l row salute signed speaker",
         paragraphs.SPACED: "cell docAuthor docDate docEdition label space stage",
         paragraphs.NOTE: "figure note",
         Style(Role.CHOICE): "app choice rdgGrp",
         Style(Role.SKIPPED, "…"): "gap",
-        paragraphs.SKIPPED: "binaryObject del desc facsimile figDesc fs fw index interpGrp metamark "
+        paragraphs.SKIPPED: "binaryObject del desc facsimile fs fw index interpGrp metamark "
         "rt sourceDoc spanGrp standOff teiHeader wit witDetail",
     }
 )

@@ -49,6 +49,9 @@ class ExtractionReport:
     record_count: int = 0
     ignored_paths: list[str] = dataclasses.field(default_factory=list)  # Other files of the directories.
     empty_works: list[str] = dataclasses.field(default_factory=list)
+    repeated_pages: list[tuple[str, str]] = dataclasses.field(
+        default_factory=list
+    )  # ALTO files of one image.
     errors: list[str] = dataclasses.field(default_factory=list)  # Of the skipped files.
 
 
@@ -85,6 +88,16 @@ def _iter_work_paragraphs(work: Work) -> Iterator[Paragraph]:
         with _open_file(path) as stream:
             yield from read_file(stream)
     yield from volume.end_paragraph()
+
+
+def _iter_repeated_pages(work: Work) -> Iterator[tuple[str, str]]:
+    """A directory may have two transcriptions of each page. Only the user knows which one to keep."""
+    first_paths: dict[tuple[str, str], Path] = {}
+    for path in work.paths if work.kind is Kind.ALTO else ():
+        with _open_file(path) as stream:
+            key = alto.read_image_key(stream)
+        if key and (first_path := first_paths.setdefault(key, path)) != path:
+            yield str(first_path), str(path)
 
 
 def _join_documents(paragraphs: Iterable[Paragraph]) -> Iterator[str]:
@@ -159,6 +172,7 @@ class Extractor:
                     )
                 output.write(line + b"\n")
                 record_count += 1
+            self.report.repeated_pages += _iter_repeated_pages(work)
             end_offset = output.tell()
             self.report.file_count += len(work.paths)
             self.report.record_count += record_count

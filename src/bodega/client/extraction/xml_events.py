@@ -2,7 +2,7 @@
 
 import html.entities
 from collections.abc import Iterator
-from typing import IO, NoReturn
+from typing import IO
 from xml.parsers import expat
 
 from bodega.client.sources.payloads import MAX_RECORD_BYTES
@@ -20,8 +20,14 @@ class ExtractionError(Exception):
     """A file cannot be extracted. The caller adds its path to the message."""
 
 
-def _refuse_entity(name: str, *_: object) -> NoReturn:
-    raise ExtractionError(f"it declares the entity {name!r}, and declared entities are never expanded")
+class UnknownEntity(str):
+    """A text event that is an error only if its text is needed. Its value is the error's message."""
+
+
+def _check_entity(name: str, is_parameter_entity: bool, *_: object) -> None:
+    """TEI P4 configures its DTD with parameter entities. Expat does not expand those by default."""
+    if not is_parameter_entity:
+        raise ExtractionError(f"it declares the entity {name!r}, and declared entities are never expanded")
 
 
 def _check_namespace(_: str | None, uri: str | None) -> None:
@@ -46,7 +52,7 @@ def iter_events(stream: IO[bytes], chunk_bytes: int = 2**16) -> Iterator[Event]:
 
     def append_named_character(name: str, is_parameter_entity: bool) -> None:
         if (character := html.entities.html5.get(f"{name};")) is None:
-            raise ExtractionError(f"line {parser.CurrentLineNumber} has the unknown entity &{name};")
+            character = UnknownEntity(f"line {parser.CurrentLineNumber} has the unknown entity &{name};")
         events.append(character)
 
     parser = expat.ParserCreate(namespace_separator=" ")
@@ -56,7 +62,7 @@ def iter_events(stream: IO[bytes], chunk_bytes: int = 2**16) -> Iterator[Event]:
     parser.StartElementHandler = start_element
     parser.EndElementHandler = end_element
     parser.CharacterDataHandler = events.append
-    parser.EntityDeclHandler = _refuse_entity
+    parser.EntityDeclHandler = _check_entity
     parser.SkippedEntityHandler = append_named_character
     unparsed_bytes = 0
     while True:
