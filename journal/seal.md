@@ -71,3 +71,4 @@ Each case was reproduced with the commands, as separate processes.
 | If a resumed run was unreadable, a confirmed restore applied its abandoned successor's lift: 0 of 2 exclusions remained. 0.6.0 kept them. | The rewrite no longer read the resumed run's last restore point, and deleted that test. | Its exclusions are merged without the lift, and the test is back. |
 | A damaged `members.toml` or `exclusion-quotas.toml` blocked `--previous-run`, and `backup-locations` raised `UnicodeDecodeError`. | The caches were read before the ledger. | They are skipped with a warning. A next run still refuses if it has no ledger either, and a damaged list of runs is an error. |
 | In an outage, a gateway on another machine missed a revocation. 0.6.0 did so too. | Only the ledger and a node's own files deliver one. | The command sends it to every process, which saves it with its control state. A named operator's file lists no members then, so it revokes the name's keys unchecked. Forwarding saved revocations to the ledger was rejected: a gateway could then revoke anyone. |
+| In an outage, a copy of the directory that lacked the member reported that the processes had saved its revocation, although they still admitted it. | They had confirmed the copy's earlier revocations. | The error says that nothing has recorded it, and names `--unlisted`. A named operator's file keeps no record of what it has sent, which is K955. |

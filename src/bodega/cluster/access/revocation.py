@@ -71,7 +71,18 @@ async def commit_revocation(cluster: ClusterDirectory, name: str | None) -> None
         try:
             await _send_revocation(cluster, name, OUTAGE_TIMEOUT_SECONDS)
         except outage_errors as error:
+            if name is not None and not _is_revocable_without_ledger(cluster, name):
+                raise OutcomeUnknownError(
+                    f"the revocation is not complete, because the ledger does not answer ({error}). Nothing "
+                    f"has recorded it, since the members.toml of {cluster.path} lacks {name!r}. If that name "
+                    "is right, pass --unlisted, or repeat this command when the cluster serves again"
+                ) from error
             raise create_undelivered_error(cluster, f"does not answer ({error})", process_names) from error
+
+
+def _is_revocable_without_ledger(cluster: ClusterDirectory, name: str) -> bool:
+    """An operator's file lists no members without the ledger, so it cannot check `name`."""
+    return not cluster.is_directory or cluster.read_roster().find_member(name) is not None
 
 
 def revoke_without_ledger(cluster: ClusterDirectory, name: str | None) -> bool:
@@ -79,8 +90,7 @@ def revoke_without_ledger(cluster: ClusterDirectory, name: str | None) -> bool:
 
     A failed disk may have caused the outage, so such a node is skipped. Return False if one was.
     """
-    # An operator's file lists no members without the ledger, so it cannot check `name`.
-    if name is not None and (cluster.read_roster().find_member(name) or not cluster.is_directory):
+    if name is not None and _is_revocable_without_ledger(cluster, name):
         cluster.update_roster(lambda roster: roster.revoke_past_keys(Role.MEMBER, name, time.time()))
     is_complete = True
     for directory in cluster.list_node_directories():
