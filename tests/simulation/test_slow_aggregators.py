@@ -111,11 +111,10 @@ def test_equally_slow_owners_get_no_second_fold(monkeypatch):
 def test_the_later_of_two_active_aggregators_stands_by_during_a_long_version(monkeypatch):
     async def scenario(cluster, folds):
         folds.slice_seconds = dict.fromkeys(NAMES, 9.0)
-        await cluster.servers[NAMES[2]].server.service._activate(None, None)
+        cluster.servers[NAMES[2]].server.service._set_active(True)
         publication = asyncio.create_task(folds.publish_version())
-        await asyncio.sleep(1.5)
         assert folds.list_active_names() == [NAMES[0], NAMES[2]]
-        await asyncio.sleep(5)
+        await asyncio.sleep(1.5)
         assert folds.list_active_names() == NAMES[:1]
         assert await publication < 12
 

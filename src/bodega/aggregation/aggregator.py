@@ -7,21 +7,20 @@ counts only if PublishModelVersion accepts it. So a crash or a second active agg
 repeat an update. A publication carries the mark at which its inputs were read, so a restored ledger
 refuses one that was computed from the lost history.
 
-The ledger decides when a version is due; see ledger/version_schedule.py. In a run with LOGGED_VERSIONS, only
-checkpoints store their weights; see `_may_log_version`.
+The ledger names the active aggregator (ledger/leader/aggregator_lease.py), and decides when a version is due
+(ledger/version_schedule.py). In a run with LOGGED_VERSIONS, only checkpoints store their weights; see
+`_may_log_version`.
 """
 
 import asyncio
 import contextlib
 import itertools
 import logging
-from collections.abc import Coroutine, Iterable
-from typing import Any
 
 import msgspec
 
 from bodega.aggregation.initial_version import SHARE_SLICE_TIMEOUT_SECONDS, DiskSpaceCheck, ShareUploader
-from bodega.aggregation.progress_reporter import ProgressReporter
+from bodega.aggregation.peer_election import PeerElection
 from bodega.aggregation.replay import has_round_end
 from bodega.aggregation.settings import AggregatorSettings
 from bodega.aggregation.slice_scheduler import SliceScheduler
@@ -38,6 +37,7 @@ from bodega.protocol.identity import Peer
 from bodega.protocol.ledger_messages import (
     MAX_LOGGED_VERSION_COUNT,
     AcceptedUpdate,
+    AcquireAggregatorLease,
     AggregationState,
     GetAggregationState,
     GetModelVersion,
@@ -46,15 +46,17 @@ from bodega.protocol.ledger_messages import (
 )
 from bodega.protocol.limits import MAX_WAIT_SECONDS
 from bodega.protocol.model.aggregator_messages import (
-    ActivateAggregator,
     AnchorAction,
     CheckActivity,
     FoldedSlice,
     FoldSlice,
+    GetOwnerState,
     ListCachedSlices,
     ListInitialSlices,
+    OwnerState,
     PrepareSlices,
     ReadCachedSlice,
+    VersionAttempt,
 )
 from bodega.protocol.model.anchors import MAX_STEP_COUNT
 from bodega.protocol.model.blob_sizes import estimate_update_bytes, estimate_version_bytes
@@ -66,6 +68,7 @@ from bodega.protocol.stores.store_messages import BlobChunk
 from bodega.protocol.topology import ProcessRole
 from bodega.protocol.versions import CLUSTER_VERSION_6
 from bodega.runtime.tasks import cancel_futures, cancel_tasks
+from bodega.runtime.waiting import ChangeSignal
 from bodega.transport.accepted_updates import LIST_PAGE_UPDATES, call_ledger, list_updates
 from bodega.transport.blobs import RECEIPT_TIMEOUT_SECONDS
 from bodega.transport.server import Handlers
@@ -80,8 +83,8 @@ _POLL_SECONDS = 2.0
 # of a version's updates, but only for a bounded time.
 _EARLY_FOLDS_PER_VERSION = 8
 _MIN_EARLY_FOLD_SECONDS, _MAX_EARLY_FOLD_SECONDS = 0.5, 10.0
-# Before a version is due, a standby waits for this multiple of `takeover_seconds` without a report.
-_EARLY_TAKEOVER_FACTOR = 5
+# Multiples of `takeover_seconds`. The holder renews with each reply to its long poll.
+_LEASE_FACTOR, _LEASE_POLL_FACTOR = 1.5, 0.5
 _MIN_BYTES_PER_SECOND = 10e6  # A slice that takes longer than this implies counts as stuck.
 # Only a publication frees the stores' space, so a large backlog is divided among several versions. A version
 # holds at most this many bytes of updates, but may always hold the minimum count.
@@ -118,11 +121,18 @@ class Aggregator:
             config.model_schema, get_upload_encoding(config.manifest)
         )
         self._newest_version: ModelVersion | None = None
-        self._is_active = all(self._name < peer for peer in self._list_peers())
+        self._election = PeerElection(
+            self._name, self._router, self._list_peers, settings.takeover_seconds, self._is_sliced
+        )
+        self._is_active = False
+        self._has_adopted_owners = False  # Since it became active.
+        self._role_changed = ChangeSignal()
+        self._lease_end_time = 0.0  # While active: until then, the ledger names no other aggregator.
+        self._leased_model_version = -1  # The newest one at the last reply to AcquireAggregatorLease.
+        self._previous_attempt: VersionAttempt | None = None  # At the next version, by any aggregator.
         self._progress_deadline = 0.0  # While active: when the current step should have ended.
         self._is_link_slow = False  # To the ledger. A standby then competes although each step is in time.
         self._is_blocked = False
-        self._yielded_version = -1  # The last one that this process has left to a competing peer.
         self._is_model_cached = False  # By the owners, after the last version that this process has computed.
         self._published_version_count = 0
         self._logged_version_count = 0
@@ -137,7 +147,7 @@ class Aggregator:
             ListCachedSlices: self._list_cached_slices,
             ReadCachedSlice: self._read_cached_slice,
             CheckActivity: self._check_activity,
-            ActivateAggregator: self._activate,
+            GetOwnerState: self._get_owner_state,
         }
 
     def get_metrics(self) -> dict[str, float]:
@@ -156,27 +166,113 @@ class Aggregator:
         }
 
     async def run(self) -> None:
-        self._is_active = self._is_active and not any((await self._check_peers(self._list_peers())).values())
+        if self._is_first and not self._has_ledger_lease:
+            self._set_active(not await self._election.has_active_peer())
+        tasks = [asyncio.create_task(self._renew_lease()), asyncio.create_task(self._follow_role())]
+        try:
+            done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            done.pop().result()  # Both end only with an error.
+        finally:
+            await cancel_tasks(tasks)
+
+    async def _renew_lease(self) -> None:
+        if self._has_ledger_lease and self._is_first:  # So a new cluster waits for no expiry.
+            await self._acquire_lease(claims_role=True)
+        while not self._has_ledger_lease:
+            await asyncio.sleep(self._settings.takeover_seconds / 2)
         while True:
-            self._newest_version = version = await call_ledger(self._router, GetModelVersion())
-            self._delete_initial_model()
+            await self._acquire_lease(
+                min(_LEASE_POLL_FACTOR * self._settings.takeover_seconds, _POLL_SECONDS)
+            )
+
+    async def _acquire_lease(
+        self, wait_seconds: float = 0.0, claims_role: bool = False, is_resigning: bool = False
+    ) -> None:
+        start_time, was_active = asyncio.get_running_loop().time(), self._is_active
+        # The fold of a single slice reports no progress, and the time of its reads shows a slow link.
+        is_stalled = start_time > self._progress_deadline or (self._is_link_slow and not self._is_sliced)
+        request = AcquireAggregatorLease(
+            self._name,
+            _LEASE_FACTOR * self._settings.takeover_seconds,
+            was_active or claims_role,
+            self._scheduler.is_reported(self._name),
+            was_active and is_stalled,
+            is_resigning,
+            wait_seconds,
+        )
+        state = await call_ledger(self._router, request)
+        self._leased_model_version = state.model_version
+        if state.holder == self._name:
+            self._lease_end_time = max(self._lease_end_time, start_time + request.lease_seconds)
+        if was_active == self._is_active != (state.holder == self._name):
+            logger.info("the ledger names %s as the active aggregator", state.holder)
+            self._set_active(not was_active)
+        self._role_changed.notify_waiters()
+
+    async def _follow_role(self) -> None:
+        """The successor continues a sliced version. A single slice is finished here, in competition."""
+
+        def has_news() -> bool:
+            version = self._newest_version.version if self._newest_version else -1
+            return self._is_active or version != self._leased_model_version
+
+        while True:
+            tasks = [term := asyncio.create_task(self._run_term())]
+            if self._is_active and self._is_sliced:
+                tasks.append(asyncio.create_task(self._wait_until_deposed()))
             try:
-                if self._is_active or await self._wait_as_standby(version):
-                    await self._publish_versions()
-            except (NotFoundError, CorruptionError) as error:
-                # Stores delete what another aggregator has published. Otherwise wait: skipping is never safe.
-                if await call_ledger(self._router, GetModelVersion()) != self._newest_version:
-                    self._become_standby()
-                    continue
-                if not self._is_blocked:
-                    logger.error("aggregation waits for a store to return: %s", error)
-                self._is_blocked = True
-                await asyncio.sleep(_RETRY_SECONDS)
-            except (ConflictError, HistoryLostError, OutcomeUnknownError) as error:
-                # The slices' copies may be gone by now, so they are computed and uploaded again.
-                logger.warning("publishing the next version again: %s", error)
-                await self._router.refresh_topology()
-                await asyncio.sleep(_RETRY_SECONDS)
+                await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            finally:
+                await cancel_tasks(tasks)
+            if not term.cancelled():
+                term.result()
+            while self._has_ledger_lease and not self._is_active:
+                await self._role_changed.wait_for_change()
+                if has_news():
+                    break
+
+    async def _wait_until_deposed(self) -> None:
+        await self._role_changed.wait_until(lambda: not self._is_active)
+
+    async def _run_term(self) -> None:
+        """Return after each error, each change of the role, and each version of another aggregator."""
+        was_active = self._is_active
+        self._expect_progress(_POLL_SECONDS)
+        self._newest_version = version = await call_ledger(self._router, GetModelVersion())
+        self._delete_initial_model()
+        if not was_active:
+            if not self._has_ledger_lease:
+                self._set_active(await self._election.wait_as_standby(version))
+            return
+        try:
+            await self._publish_versions()
+        except (NotFoundError, CorruptionError) as error:
+            # Stores delete what another aggregator has published. Otherwise wait: skipping is never safe.
+            if await call_ledger(self._router, GetModelVersion()) != self._newest_version:
+                self._handle_other_version()
+                return
+            if not self._is_blocked:
+                logger.error("aggregation waits for a store to return: %s", error)
+            self._is_blocked = True
+            await asyncio.sleep(_RETRY_SECONDS)
+        except (ConflictError, HistoryLostError, OutcomeUnknownError) as error:
+            # The slices' copies may be gone by now, so they are computed and uploaded again.
+            logger.warning("publishing the next version again: %s", error)
+            await self._router.refresh_topology()
+            await asyncio.sleep(_RETRY_SECONDS)
+
+    @property
+    def _has_ledger_lease(self) -> bool:
+        return self._context.cluster_version >= CLUSTER_VERSION_6
+
+    @property
+    def _is_first(self) -> bool:
+        return all(self._name < peer for peer in self._list_peers())
+
+    def _set_active(self, is_active: bool) -> None:
+        self._is_active, self._is_blocked, self._is_link_slow = is_active, False, False
+        self._has_adopted_owners = False
+        self._expect_progress(_POLL_SECONDS)
 
     async def _fold_slice(self, peer: Peer, request: FoldSlice) -> FoldedSlice:
         return await self._worker.fold_slice(request)
@@ -201,24 +297,21 @@ class Aggregator:
         is_in_time = asyncio.get_running_loop().time() < self._progress_deadline
         return self._is_active and is_in_time and not self._is_link_slow
 
-    async def _activate(self, peer: Peer, request: ActivateAggregator) -> bool:
-        if self._scheduler.is_reported(self._name):
-            return False
-        self._is_active = True
-        self._expect_progress(_POLL_SECONDS)
-        return True
+    async def _get_owner_state(self, peer: Peer, request: GetOwnerState) -> OwnerState:
+        return self._worker.get_owner_state(request.base_version)
 
-    async def _hand_over_if_reported(self) -> None:
-        """Let a peer publish instead of this process, if this node is slow and that peer's is not."""
-        if not self._scheduler.is_reported(self._name) or self._context.cluster_version < CLUSTER_VERSION_6:
-            return
-        health = self._router.health
-        if names := [name for name in self._list_peers() if not health.is_suspect(name)]:
-            with contextlib.suppress(BodegaError):
-                request, timeout_seconds = ActivateAggregator(), self._settings.takeover_seconds
-                if await self._router.call_process(names[0], request, timeout_seconds):
-                    logger.info("this node is slow, so %s publishes the next versions", names[0])
-                    self._is_active = False
+    async def _confirm_lease(self) -> None:
+        """Renew a lease that may have expired, and resign between two versions if this node is slow."""
+        is_slow = self._scheduler.is_reported(self._name) and bool(self._list_peers())
+        if self._has_ledger_lease and (is_slow or asyncio.get_running_loop().time() > self._lease_end_time):
+            await self._acquire_lease(is_resigning=is_slow)
+
+    async def _adopt_owners(self) -> None:
+        if self._has_ledger_lease and not self._has_adopted_owners:
+            base = self._newest_version
+            self._previous_attempt = await self._scheduler.adopt_owners(base, self._list_peers())
+            self._has_adopted_owners = True
+            self._is_model_cached = base is not None  # The results of the next version correct this.
 
     async def _follow_owners(self) -> None:
         """Stay active while the owners make progress. Under overload, a second fold would only add work."""
@@ -241,106 +334,39 @@ class Aggregator:
             if name != self._name
         ]
 
-    async def _check_peers(self, names: Iterable[str]) -> dict[str, bool]:
-        """Return whether each peer that answers is active."""
-        replies = {}
-
-        async def check_peer(name: str) -> None:
-            with contextlib.suppress(BodegaError):
-                replies[name] = await self._router.call_process(
-                    name, CheckActivity(), self._settings.takeover_seconds / 2
-                )
-
-        await asyncio.gather(*map(check_peer, names))
-        return replies
-
-    async def _wait_as_standby(self, version: ModelVersion | None) -> bool:
-        """Return whether the version after `version` needs work that no other aggregator is doing."""
-        if not self._needs_active_aggregator(await self._wait_for_due_version()):
-            return False
-        await asyncio.sleep(self._settings.takeover_seconds)
-        state = await call_ledger(self._router, GetAggregationState())
-        is_folding = self._is_sliced and state.idle_seconds < self._settings.takeover_seconds
-        if (
-            state.model != version
-            or is_folding
-            or self._is_active
-            or not self._needs_active_aggregator(state)
-        ):
-            return False
-        if any((replies := await self._check_peers(self._list_peers())).values()):
-            return False
-        # All standbys get here together. They take turns by name, so that the others find the first active.
-        await asyncio.sleep(sum(name < self._name for name in replies) * self._settings.takeover_seconds / 4)
-        self._is_active = not any((await self._check_peers(replies)).values())
-        return self._is_active
-
     @property
     def _folds_early(self) -> bool:
         return self._is_sliced and self._context.cluster_version >= CLUSTER_VERSION_6
-
-    def _needs_active_aggregator(self, state: AggregationState) -> bool:
-        """Early folds need one too: they load the slices of lost owners before a version waits for that."""
-        is_abandoned = state.idle_seconds >= _EARLY_TAKEOVER_FACTOR * self._settings.takeover_seconds
-        has_backlog = state.accepted_count > state.aggregated_count
-        return _is_version_due(state) or (self._folds_early and has_backlog and is_abandoned)
-
-    async def _publish_or_yield(self, publication: Coroutine[Any, Any, None]) -> None:
-        """Run `publication`, but stand by if a peer with an earlier name is active too.
-
-        Standbys that miss each other's replies take over together, and would each fold the whole version.
-        This happens only once per version, since that peer may report progress that is not its own.
-        """
-        version = self._newest_version.version + 1 if self._newest_version else 0
-        if not self._is_sliced or version == self._yielded_version:
-            await publication
-            return
-        tasks = asyncio.create_task(publication), asyncio.create_task(self._wait_for_earlier_active_peer())
-        try:
-            await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-        finally:
-            await cancel_tasks(tasks)
-        if not tasks[0].cancelled():
-            tasks[0].result()
-            return
-        logger.info("%s is active too; leaving model version %d to it", tasks[1].result(), version)
-        self._is_active, self._is_blocked, self._yielded_version = False, False, version
-
-    async def _wait_for_earlier_active_peer(self) -> str:
-        while True:
-            await asyncio.sleep(self._settings.takeover_seconds)
-            replies = await self._check_peers(name for name in self._list_peers() if name < self._name)
-            if names := [name for name, is_active in replies.items() if is_active]:
-                return min(names)
 
     async def _publish_versions(self) -> None:
         """Publish versions until another aggregator publishes one, or the ledger is restored."""
         loop = asyncio.get_running_loop()
         prepared_state: AggregationState | None = None
         preparation_time, has_backlog = 0.0, False
-        heartbeat = ProgressReporter(self._router)
         while self._is_active:
             self._expect_progress(_POLL_SECONDS)
-            await self._hand_over_if_reported()
-            if not self._is_active:
-                return
+            await self._adopt_owners()
             self._delete_initial_model()
             if folds_early := self._folds_early:
                 state = await self._wait_for_updates(has_backlog or not prepared_state)
             else:
                 state = await self._wait_for_due_version()
+            await self._confirm_lease()
+            if not self._is_active:
+                return
             if state.model != self._newest_version:
-                self._become_standby()
+                self._handle_other_version()
                 return
             if state.model is None:
-                await self._publish_or_yield(self._publish_initial_version(state))
+                await self._publish_initial_version(state)
                 continue
             has_backlog = state.accepted_count > state.aggregated_count
-            if not _is_version_due(state):
+            if not state.needs_version:
                 self._is_blocked = False
-                if folds_early and has_backlog:
-                    heartbeat.report_progress()
-                if folds_early and _is_early_fold_due(state, prepared_state, loop.time() - preparation_time):
+                if folds_early and (
+                    _is_early_fold_due(state, prepared_state, loop.time() - preparation_time)
+                    or self._scheduler.has_silent_owner
+                ):
                     updates = await self._list_version_updates(state)
                     self._scheduler.prepare_slices(self._trim_base(state.model), updates, self._list_peers())
                     prepared_state, preparation_time = state, loop.time()
@@ -352,7 +378,7 @@ class Aggregator:
             start_time = loop.time()
             followers = [asyncio.create_task(self._follow_owners())] if self._is_sliced else []
             try:
-                await self._publish_or_yield(self._publish_version(state, updates))
+                await self._publish_version(state, updates)
             finally:
                 cancel_futures(followers)
             if self._is_active and self._aggregation == Aggregation.SUM:
@@ -403,7 +429,7 @@ class Aggregator:
         else:
             start_time = asyncio.get_running_loop().time()
             self._expect_progress(SHARE_SLICE_TIMEOUT_SECONDS)
-            fold = FoldSlice(None, [], 0, self._choose_anchor_action(None, []))
+            fold = self._plan_fold(state, [])
             if slices := await self._share_uploader.upload_slices(
                 fold, lambda: self._expect_progress(SHARE_SLICE_TIMEOUT_SECONDS)
             ):
@@ -424,12 +450,25 @@ class Aggregator:
                 request, self._list_peers(), lambda: self._expect_progress(slice_seconds)
             )
 
-        is_logged = self._may_log_version(state, updates)
-        action = self._choose_anchor_action(base, updates, is_logged)
-        slices = await fold_slices(fold := FoldSlice(base, updates, 0, action, is_logged))
-        if action and not all(part.differences for part in slices):  # The base's anchor is lost.
-            slices = await fold_slices(fold := FoldSlice(base, updates, 0, AnchorAction.CREATE))
+        slices = await fold_slices(fold := self._plan_fold(state, updates))
+        if fold.anchor_action and not all(part.differences for part in slices):  # The base's anchor is lost.
+            fold = msgspec.structs.replace(fold, anchor_action=AnchorAction.CREATE, is_logged=False)
+            slices = await fold_slices(fold)
         await self._publish_slices(state, fold, slices, start_time)
+
+    def _plan_fold(self, state: AggregationState, updates: list[AcceptedUpdate]) -> FoldSlice:
+        """Keep the updates of an earlier attempt, since the owners have its results instead of its base."""
+        attempt, attempt_id = self._previous_attempt, 0
+        update_count = attempt.last_update_number - state.aggregated_count if attempt else 0
+        if attempt and (0 < update_count <= len(updates) or update_count == len(updates)):
+            updates, attempt_id = updates[:update_count], attempt.attempt_id
+        is_logged = self._may_log_version(state, updates)
+        if self._has_ledger_lease and self._is_sliced:
+            attempt_id = attempt_id or self._router.runtime.random.randrange(1, 2**53)
+            # The next attempt has a new id, because the ledger may refuse the receipts of this one.
+            self._previous_attempt = VersionAttempt(0, state.aggregated_count + len(updates))
+        action = self._choose_anchor_action(state.model, updates, is_logged)
+        return FoldSlice(state.model, updates, 0, action, is_logged, attempt_id)
 
     async def _publish_slices(
         self, state: AggregationState, fold: FoldSlice, slices: list[FoldedSlice], start_time: float
@@ -447,9 +486,9 @@ class Aggregator:
         request.mark = state.mark
         self._newest_version = await call_ledger(self._router, request, RECEIPT_TIMEOUT_SECONDS)
         if self._newest_version != request.model:
-            self._become_standby()
+            self._handle_other_version()
             return
-        self._is_blocked = False
+        self._is_blocked, self._previous_attempt = False, None
         self._published_version_count += 1
         self._logged_version_count += fold.is_logged
         self._folded_update_count += len(fold.updates)
@@ -512,9 +551,10 @@ class Aggregator:
             asyncio.get_running_loop().time() + seconds + self._settings.takeover_seconds
         )
 
-    def _become_standby(self) -> None:
-        logger.info("another aggregator has published, or the ledger was restored; standing by")
-        self._is_active = self._is_blocked = False
+    def _handle_other_version(self) -> None:
+        """With a lease, this process stays active, and asks the owners again what they have."""
+        logger.info("another aggregator has published, or the ledger was restored")
+        self._set_active(self._is_active and self._has_ledger_lease)
 
 
 def _is_early_fold_due(
@@ -527,8 +567,3 @@ def _is_early_fold_due(
         1 if elapsed_seconds >= _MAX_EARLY_FOLD_SECONDS else state.due_update_count / _EARLY_FOLDS_PER_VERSION
     )
     return state.accepted_count - prepared_state.accepted_count >= min_count
-
-
-def _is_version_due(state: AggregationState) -> bool:
-    has_backlog = state.accepted_count > state.aggregated_count
-    return state.model is None or (has_backlog and state.is_version_due) or state.is_checkpoint_due

@@ -6,6 +6,8 @@ import logging
 from collections.abc import Callable
 from typing import NamedTuple
 
+import msgspec
+
 from bodega.protocol.errors import BodegaError, RetryableError
 from bodega.protocol.limits import MIN_UNDERSIZED_RETAINED_COUNT
 from bodega.protocol.model.aggregator_messages import FoldedSlice, FoldSlice, ListInitialSlices
@@ -113,7 +115,7 @@ class ShareUploader:
 
         async def upload_slice(name: str, index: int) -> None:
             started_indexes.add(index)
-            request = FoldSlice(None, [], index, first_request.anchor_action)
+            request = msgspec.structs.replace(first_request, slice_index=index)
             try:
                 self._results[index] = await self._router.call_process(
                     name, request, SHARE_SLICE_TIMEOUT_SECONDS

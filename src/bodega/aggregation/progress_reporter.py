@@ -24,9 +24,6 @@ class ProgressReporter:
         if position <= self._positions.get((slice_index, stage), -1):
             return
         self._positions[slice_index, stage] = position
-        self.report_progress()
-
-    def report_progress(self) -> None:
         now = asyncio.get_running_loop().time()
         if now - self._report_time >= _REPORT_INTERVAL_SECONDS:
             self._report_time = now

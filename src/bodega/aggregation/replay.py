@@ -6,9 +6,9 @@ It needs only the ledger and the stores, so an aggregator and the operator's exp
 import asyncio
 import contextlib
 import itertools
-from collections.abc import Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 
-from bodega.aggregation.folding import UpdateAccumulator, list_weights
+from bodega.aggregation.folding import SliceUpdate, UpdateAccumulator, list_weights
 from bodega.aggregation.round_state import StoredState, join_state, split_state
 from bodega.aggregation.slice_cache import SliceState
 from bodega.aggregation.slice_loader import get_slice_digests, load_slice
@@ -18,6 +18,7 @@ from bodega.protocol.ledger_messages import AcceptedUpdate, LogSegment, ModelVer
 from bodega.protocol.model.slices import ModelLayout
 from bodega.protocol.run.manifest import Aggregation
 from bodega.protocol.tensors import Tensors
+from bodega.runtime.tasks import cancel_futures
 from bodega.transport.accepted_updates import list_updates
 from bodega.transport.blobs import compute_digest
 from bodega.transport.router import Router
@@ -57,9 +58,17 @@ class SliceReplayer:
     ) -> SliceState:
         """`version` is a logged version of `segment`. Raise CorruptionError unless its digest results."""
         update_lists = await self._list_updates(segment, version)
-        state = await load_slice(self._reader, self._layout, segment.checkpoint, index)
-        for updates in update_lists:
-            state.model, state.stored = await self._replay_version(state, updates, index, on_progress)
+        load = asyncio.create_task(load_slice(self._reader, self._layout, segment.checkpoint, index))
+        # One stream for all versions, so that the reads overlap the load and the arithmetic.
+        batches = self._update_reader.iter_batches([*itertools.chain(*update_lists)], index, on_progress)
+        try:
+            async with contextlib.aclosing(batches):
+                remainder = list(await anext(batches, []))
+                state = await load
+                for updates in update_lists:
+                    state.model, state.stored = await _replay_version(state, updates, batches, remainder)
+        finally:
+            cancel_futures([load])
         digest = await compute_digest(self._layout.encode_slice(index, state.model))
         if digest != version.slices[index].digest:
             raise CorruptionError(
@@ -79,16 +88,21 @@ class SliceReplayer:
                 self._listed_version = version
             return self._update_lists
 
-    async def _replay_version(
-        self, base: SliceState, updates: list[AcceptedUpdate], index: int, on_progress: Callable[[], None]
-    ) -> tuple[Tensors, StoredState]:
-        weights = iter(list_weights(updates, Aggregation.MEAN))
-        accumulator = await asyncio.to_thread(UpdateAccumulator, base.model, join_state(base.stored))
-        async with contextlib.aclosing(
-            self._update_reader.iter_batches(updates, index, on_progress)
-        ) as batches:
-            async for batch in batches:
-                batch_weights = list(itertools.islice(weights, len(batch)))
-                await asyncio.to_thread(accumulator.add_updates, batch, batch_weights)
-        reusable_state = None if has_round_end(updates) else base.stored
-        return await asyncio.to_thread(compute_split_version, accumulator, reusable_state)
+
+async def _replay_version(
+    base: SliceState,
+    updates: list[AcceptedUpdate],
+    batches: AsyncIterator[list[SliceUpdate]],
+    remainder: list[SliceUpdate],
+) -> tuple[Tensors, StoredState]:
+    """Take `updates` from `remainder` and then from `batches`. Leave the rest of the last one there."""
+    weights = list_weights(updates, Aggregation.MEAN)
+    accumulator = await asyncio.to_thread(UpdateAccumulator, base.model, join_state(base.stored))
+    while weights:
+        remainder += [] if remainder else await anext(batches)
+        batch = remainder[: len(weights)]
+        await asyncio.to_thread(accumulator.add_updates, batch, weights[: len(batch)])
+        del remainder[: len(batch)]
+        weights = weights[len(batch) :]
+    reusable_state = None if has_round_end(updates) else base.stored
+    return await asyncio.to_thread(compute_split_version, accumulator, reusable_state)

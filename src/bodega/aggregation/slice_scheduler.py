@@ -4,7 +4,7 @@ A slice's *holder* has computed it last. The two differ after an owner has becom
 then get the slice, so the new owner loads it while the holder serves. Their results are the same.
 
 A move costs a load. So slices leave an owner once its delays have cost as much, and return only after a
-checkpoint, when no replay is needed.
+checkpoint, when no replay is needed. The time of a load is no delay: the next owner would need it too.
 """
 
 import asyncio
@@ -23,7 +23,14 @@ from bodega.aggregation.slice_owners import assign_owners, reassign_owners
 from bodega.aggregation.slice_worker import SliceWorker
 from bodega.protocol.errors import BodegaError
 from bodega.protocol.ledger_messages import AcceptedUpdate, ModelVersion
-from bodega.protocol.model.aggregator_messages import FoldedSlice, FoldSlice, PrepareSlices
+from bodega.protocol.model.aggregator_messages import (
+    FoldedSlice,
+    FoldSlice,
+    GetOwnerState,
+    OwnerState,
+    PrepareSlices,
+    VersionAttempt,
+)
 from bodega.runtime.tasks import cancel_futures
 from bodega.transport.router import Router
 
@@ -36,7 +43,11 @@ _EXCLUSION_SECONDS = 30.0  # An aggregator that has failed or was slow owns no s
 # Each relapse multiplies the time for a slow one, because each move costs a load and a second fold.
 _RELAPSE_FACTOR, _MAX_SLOW_SECONDS = 4, 3600.0
 _LOAD_BYTES_PER_SECOND = 100e6  # Of one aggregator, to estimate the cost of a move.
+_REPLAY_BYTE_RATIO = 3  # Of the longest replay to the load of a checkpoint.
+_MIN_LOAD_BYTES_PER_SECOND = 10e6  # Below this, a load counts as stuck.
 _SLOW_SECONDS_PER_MOVE_SECOND = 50  # The least time until slices return, so that moves take under 4% of it.
+
+_NO_HOLDER = ""
 
 _Call = asyncio.Task[FoldedSlice | BodegaError]
 
@@ -56,6 +67,7 @@ class _VersionFold:
     # By name: since when it has had slices without a pause, and the weight of those that it has started.
     busy_times: dict[str, float] = dataclasses.field(default_factory=dict)
     loads: collections.Counter[str] = dataclasses.field(default_factory=collections.Counter)
+    cold_counts: collections.Counter[str] = dataclasses.field(default_factory=collections.Counter)
     references: dict[str, tuple[float, int]] = dataclasses.field(default_factory=dict)  # Seconds and load.
 
 
@@ -73,7 +85,8 @@ class SliceScheduler:
         self._worker = worker
         self._slice_count = len(worker.layout.slices)
         self._min_timeout_seconds = min_timeout_seconds
-        self._slice_load_seconds = version_byte_count / self._slice_count / _LOAD_BYTES_PER_SECOND
+        self._slice_byte_count = version_byte_count / self._slice_count
+        self._slice_load_seconds = self._slice_byte_count / _LOAD_BYTES_PER_SECOND
         self._move_seconds = (
             0.0  # For the others to load one aggregator's slices of the current base version.
         )
@@ -87,6 +100,39 @@ class SliceScheduler:
         self._calls: dict[_Call, str] = {}  # With those that an earlier version has not waited for.
         self._last_version_seconds = 0.0
         self._preparing_names: set[str] = set()  # A slow peer gets no further request until it has replied.
+
+    @property
+    def has_silent_owner(self) -> bool:
+        return any(name in self._owners for name in self._router.list_silent_peers(self._min_timeout_seconds))
+
+    async def adopt_owners(self, base: ModelVersion | None, peers: list[str]) -> VersionAttempt | None:
+        """Leave each slice where it is in memory, and return the attempt that most owners have worked on.
+
+        A peer that does not answer is assumed to hold its home slices, until it answers no ping either.
+        """
+        if self._slice_count == 1:
+            return None
+        request = GetOwnerState(base.version if base else -1)
+        states: dict[str, OwnerState] = {self._name: self._worker.get_owner_state(request.base_version)}
+
+        async def fetch_state(name: str) -> None:
+            with contextlib.suppress(BodegaError):
+                states[name] = await self._router.call_process(name, request, self._min_timeout_seconds / 2)
+
+        await asyncio.gather(*map(fetch_state, peers))
+        homes = assign_owners(self._slice_count, frozenset([self._name, *peers]))
+        holders = {index: name for name in sorted(states) for index in states[name].slice_indexes}
+        self._holders = [
+            home
+            if (index in states[home].slice_indexes if home in states else index not in holders)
+            else holders.get(index, _NO_HOLDER)
+            for index, home in enumerate(homes)
+        ]
+        self._owners = tuple(holder or home for holder, home in zip(self._holders, homes, strict=True))
+        attempts = collections.Counter(
+            states[name].attempt for name in sorted(states) if states[name].attempt
+        )
+        return max(attempts, key=attempts.__getitem__, default=None)
 
     def prepare_slices(self, base: ModelVersion, updates: list[AcceptedUpdate], peers: list[str]) -> None:
         """Let the owners add the first `updates` of the version after `base`, without waiting for them."""
@@ -196,6 +242,7 @@ class SliceScheduler:
             for index in new_indexes[: max(0, self._worker.slot_count - call_counts[name])]:
                 fold.started.add((name, index))
                 fold.loads[name] += self._weigh_slice(name, index)
+                fold.cold_counts[name] += self._holders[index] != name
                 request = msgspec.structs.replace(fold.first_request, slice_index=index)
                 call = self._router.start_background_task(self._fold_slice(name, request))
                 self._calls[call] = name
@@ -256,9 +303,13 @@ class SliceScheduler:
                 busy_loads[name] = fold.loads[name] + sum(self._weigh_slice(name, i) for i in new_indexes)
             elif name in fold.busy_times:
                 seconds, load = now - fold.busy_times.pop(name), fold.loads.pop(name, 0)
+                fold.cold_counts.pop(name, 0)
                 if load and name not in self._calls.values():
                     fold.references.setdefault(name, (seconds, load))
         ratio = _SLOW_OWNER_RATIO * (1 if len(fold.references) >= len(busy_loads) else 2)
+        base = fold.first_request.base
+        max_load_seconds = self._slice_byte_count / _MIN_LOAD_BYTES_PER_SECOND
+        max_load_seconds *= _REPLAY_BYTE_RATIO if base and base.is_logged else 1
         for name, load in busy_loads.items():
             expected = [
                 seconds * max(1, load / other_load) for seconds, other_load in fold.references.values()
@@ -266,6 +317,7 @@ class SliceScheduler:
             if not expected and len(busy_loads) < len(assignment):  # The other aggregators have no slice.
                 expected = [max(self._last_version_seconds, _EXCLUSION_SECONDS)]
             max_seconds = max(self._min_timeout_seconds, ratio * statistics.median(expected or [math.inf]))
+            max_seconds += fold.cold_counts[name] * max_load_seconds
             if (seconds := now - fold.busy_times[name]) <= max_seconds:
                 continue
             fold.delay_seconds[name] = self._delay_seconds.get(name, 0.0) + seconds - max_seconds

@@ -5,6 +5,7 @@ if that version then begins with the same updates.
 """
 
 import asyncio
+import collections
 import contextlib
 import functools
 import itertools
@@ -22,6 +23,7 @@ from bodega.aggregation.replay import SliceReplayer, compute_split_version
 from bodega.aggregation.round_state import StoredState, join_state
 from bodega.aggregation.settings import AggregatorSettings
 from bodega.aggregation.slice_cache import (
+    AnchorSlice,
     PartialFold,
     SliceCache,
     SliceDigests,
@@ -39,8 +41,10 @@ from bodega.protocol.model.aggregator_messages import (
     AnchorAction,
     FoldedSlice,
     FoldSlice,
+    OwnerState,
     PrepareSlices,
     ReadCachedSlice,
+    VersionAttempt,
 )
 from bodega.protocol.model.encodings import find_rounded_names
 from bodega.protocol.model.slices import ModelLayout
@@ -90,6 +94,10 @@ class SliceWorker:
         self._folded_version = -1  # The base of the last FoldSlice.
         self._queued_folds: dict[int, PrepareSlices] = {}  # By slice index, the longest waiting first.
         self._early_folds: dict[int, tuple[PrepareSlices, asyncio.Task[None]]] = {}
+        self._attempt: VersionAttempt | None = None  # Of the last FoldSlice after `_base`.
+        # A fold replaces its base in the cache, so its repetition would need a load. By slice index.
+        self._results: dict[int, tuple[FoldSlice, FoldedSlice]] = {}
+        self._fold_locks = collections.defaultdict[tuple[int, int], asyncio.Lock](asyncio.Lock)
 
     def get_metrics(self) -> dict[str, float]:
         return {
@@ -102,6 +110,14 @@ class SliceWorker:
     def list_cached_digests(self) -> dict[int, bytes]:
         states = map(self._cache.get_state, range(len(self.layout.slices)))
         return {index: state.digests.weights for index, state in enumerate(states) if state}
+
+    def get_owner_state(self, base_version: int) -> OwnerState:
+        states = enumerate(map(self._cache.get_state, range(len(self.layout.slices))))
+        indexes = {index for index, state in states if state and state.version >= base_version}
+        if (self._base.version if self._base else -1) != base_version:
+            return OwnerState(sorted(indexes), None)
+        indexes.update(self._early_folds, (key[1] for key, lock in self._fold_locks.items() if lock.locked()))
+        return OwnerState(sorted(indexes), self._attempt)
 
     def read_cached_slice(self, request: ReadCachedSlice) -> BlobChunk:
         state = self._cache.get_state(index := request.slice_index)
@@ -122,8 +138,19 @@ class SliceWorker:
             self._start_early_folds()
 
     async def fold_slice(self, request: FoldSlice) -> FoldedSlice:
-        with self._metrics.measure_due_slice():
-            return await self._fold_due_slice(request)
+        if not request.attempt_id:
+            with self._metrics.measure_due_slice():
+                return await self._fold_due_slice(request)
+        index = request.slice_index
+        self._set_base(request.base)
+        self._attempt = VersionAttempt(request.attempt_id, request.last_update_number)
+        async with self._fold_locks[request.attempt_id, index]:
+            if index in self._results and self._results[index][0] == request:
+                return self._results[index][1]
+            with self._metrics.measure_due_slice():
+                result = await self._fold_due_slice(request)
+            self._results[index] = request, result
+            return result
 
     async def _fold_due_slice(self, request: FoldSlice) -> FoldedSlice:
         base, index = request.base, request.slice_index
@@ -139,21 +166,47 @@ class SliceWorker:
             await asyncio.wait([task])
         timer = StageTimer(self._metrics)
         async with self._slots:
+            base_anchor = kept_digest = None
             if base is None:
                 with timer.measure_stage(Stage.LOADING):
-                    base_state, model = None, await self.initial_model.read_slice(index)
-                stored = StoredState({}, {})
+                    model, stored = await self.initial_model.read_slice(index), StoredState({}, {})
+            elif state := self._find_computed_state(request):
+                model, stored = state.model, state.stored
+                kept_digest = state.digests.round_state if self._results[index][1].keeps_round_state else None
+                with timer.measure_stage(Stage.LOADING):
+                    base_anchor = await self._anchors.read_anchor(base, index, state.anchor)
             else:
-                base_state = await self._get_state(base, index, timer)
-                model, stored = await self._compute_slice(request, base_state, timer)
+                state = await self._get_state(base, index, timer)
+                model, stored = await self._compute_slice(request, state, timer)
+                kept_digest = (
+                    state.digests.round_state if stored.round_state is state.stored.round_state else None
+                )
+                base_anchor = state.anchor
             with timer.measure_stage(Stage.STORING):
-                return await self._store_slice(request, base_state, model, stored, timer, progress)
+                return await self._store_slice(
+                    request, model, stored, base_anchor, kept_digest, timer, progress
+                )
+
+    def _find_computed_state(self, request: FoldSlice) -> SliceState | None:
+        """Return the result of an earlier attempt with the same inputs, which then only needs an upload."""
+        index = request.slice_index
+        if index not in self._results or (state := self._cache.get_state(index)) is None:
+            return None
+        previous, result = self._results[index]
+        inputs = previous.base, previous.updates, previous.anchor_action
+        if inputs != (request.base, request.updates, request.anchor_action):
+            return None
+        is_result = state.digests[:2] == (request.last_update_number, result.weights.digest)
+        return state if is_result and request.base and state.version == request.base.version + 1 else None
 
     def _set_base(self, base: ModelVersion | None) -> None:
         if base == self._base:
             self._base = base  # The next comparison with this object then checks only identities.
             return
         self._base, self._progress, self._may_fold_early = base, None, True
+        self._attempt = None
+        self._results.clear()
+        self._fold_locks.clear()
         self._queued_folds.clear()
         for request, task in self._early_folds.values():
             if request.base != base:
@@ -283,16 +336,15 @@ class SliceWorker:
     async def _store_slice(
         self,
         request: FoldSlice,
-        base: SliceState | None,
         model: Tensors,
         stored: StoredState,
+        base_anchor: AnchorSlice | None,
+        kept_digest: bytes | None,
         timer: StageTimer,
         progress: ProgressReporter,
     ) -> FoldedSlice:
+        """`kept_digest` is that of the base version's round state, if `stored` still has that state."""
         index, version = request.slice_index, request.base.version + 1 if request.base else 0
-        kept_digest = (
-            base.digests.round_state if base and stored.round_state is base.stored.round_state else None
-        )
 
         async def upload_slice(kind: BlobKind, data: BlobData) -> UploadedBlob:
             digest = await compute_digest(data)
@@ -318,7 +370,7 @@ class SliceWorker:
         try:
             if request.anchor_action:
                 difference_blobs, anchor = await self._anchors.write_blobs(
-                    request, model, base.anchor if base else None, upload_slice, timer
+                    request, model, base_anchor, upload_slice, timer
                 )
             elif self._rounded_names:
                 with timer.measure_stage(Stage.ENCODING):

@@ -483,6 +483,11 @@ class AggregationState(msgspec.Struct):
     def aggregated_count(self) -> int:
         return self.model.last_update_number if self.model else 0
 
+    @property
+    def needs_version(self) -> bool:
+        has_backlog = self.accepted_count > self.aggregated_count
+        return self.model is None or (has_backlog and self.is_version_due) or self.is_checkpoint_due
+
 
 class GetAggregationState(LedgerRequest[AggregationState]):
     """The wait ends once an accepted update is in no version."""
@@ -496,6 +501,24 @@ class ReportAggregationProgress(LedgerRequest[None]):
     """The next version has advanced."""
 
     roles = NODES
+
+
+class AggregatorLeaseState(msgspec.Struct):
+    holder: str | None
+    model_version: int  # The newest one, or -1.
+
+
+class AcquireAggregatorLease(LedgerRequest[AggregatorLeaseState]):
+    """Renew the active aggregator's lease, or wait for it as a standby. From cluster version 6."""
+
+    roles = NODES
+    name: str
+    lease_seconds: Annotated[float, msgspec.Meta(gt=0)]
+    is_incumbent: bool = False  # The sender acts as the holder, which a new leader then confirms.
+    has_defect: bool = False
+    is_stalled: bool = False  # Its version makes no progress, so any standby should take over.
+    is_resigning: bool = False  # A standby without a defect should take over.
+    wait_seconds: WaitSeconds = 0.0
 
 
 class ListModelVersions(LedgerRequest[list[ModelVersion]]):

@@ -10,6 +10,7 @@ from bodega.protocol.request import Request
 AdmissionRequest: TypeAlias = messages.GetBlobRetention | messages.GetSessionOwner
 RelayableRequest: TypeAlias = (
     AdmissionRequest
+    | messages.AcquireAggregatorLease
     | messages.GetModelVersion
     | messages.GetAggregationState
     | messages.ListUpdates

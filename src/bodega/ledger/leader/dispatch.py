@@ -69,6 +69,7 @@ _HANDLERS: dict[type, dict[type[GroupRequest[Any]], Callable[[Any, Peer, Any], A
         messages.ListUpdates: ModelServer.list_updates,
         messages.GetModelVersion: ModelServer.get_model_version,
         messages.GetAggregationState: ModelServer.get_aggregation_state,
+        messages.AcquireAggregatorLease: ModelServer.acquire_aggregator_lease,
         messages.ReportAggregationProgress: ModelServer.report_aggregation_progress,
         messages.ListModelVersions: ModelServer.list_model_versions,
         messages.PublishModelVersion: ModelServer.publish_model_version,

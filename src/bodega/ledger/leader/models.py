@@ -7,6 +7,7 @@ import msgspec
 
 from bodega.ledger import commands
 from bodega.ledger.leader.aggregation_backlog import AggregationBacklog
+from bodega.ledger.leader.aggregator_lease import AggregatorLease
 from bodega.ledger.leader.downloads import ModelDownloads
 from bodega.ledger.leader.term import LeaderTerm, raise_if_error
 from bodega.ledger.version_schedule import VersionSchedule
@@ -28,6 +29,7 @@ class ModelServer:
         self._schedule = schedule
         self._downloads = ModelDownloads()
         self._backlog = AggregationBacklog(term.live, term.database)
+        self._aggregator_lease = AggregatorLease(lambda: term.live.get_topology(term.context.config.topology))
         self._awaited_update_numbers: collections.Counter[int] = collections.Counter()  # By GetModelVersion.
 
     def notify_accepted(self) -> None:
@@ -37,6 +39,7 @@ class ModelServer:
 
     def notify_published(self) -> None:
         self._backlog.record_progress()
+        self._aggregator_lease.record_publication()
         self._term.model_signal.notify_waiters()
 
     async def list_updates(self, peer: Peer, request: messages.ListUpdates) -> list[messages.AcceptedUpdate]:
@@ -149,6 +152,14 @@ class ModelServer:
             self._schedule.due_update_count,
             store_space.is_low,
         )
+
+    async def acquire_aggregator_lease(
+        self, peer: Peer, request: messages.AcquireAggregatorLease
+    ) -> messages.AggregatorLeaseState:
+        holder = await self._aggregator_lease.acquire(request)
+        if (holder == request.name) != request.is_incumbent:  # A deposed leader must change no role.
+            await self._term.leadership.confirm_leadership()
+        return messages.AggregatorLeaseState(holder, self._live.model.version if self._live.model else -1)
 
     async def report_aggregation_progress(
         self, peer: Peer, request: messages.ReportAggregationProgress

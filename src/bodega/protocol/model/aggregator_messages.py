@@ -47,6 +47,7 @@ class FoldSlice(Request[FoldedSlice]):
     slice_index: Count
     anchor_action: AnchorAction | None = None
     is_logged: bool = False  # Then `weights` has no receipts, and no state is stored.
+    attempt_id: int = 0  # Unless it is 0, an owner answers an equal request with its earlier result.
 
     @property
     def last_update_number(self) -> int:
@@ -88,13 +89,26 @@ class ReadCachedSlice(Request[BlobChunk]):
     offset: Count
 
 
-class CheckActivity(Request[bool]):
-    """Return whether this aggregator publishes versions, and has recently made progress."""
+class VersionAttempt(msgspec.Struct, frozen=True):
+    """What a new active aggregator needs to repeat its predecessor's FoldSlice requests."""
+
+    attempt_id: int
+    last_update_number: int
+
+
+class OwnerState(msgspec.Struct):
+    slice_indexes: list[Count]  # Of the slices that it has in memory or is loading.
+    attempt: VersionAttempt | None  # Of its last FoldSlice, if that had the same base.
+
+
+class GetOwnerState(Request[OwnerState]):
+    """Return what this aggregator has for the version after `base_version`. From cluster version 6."""
 
     roles = NODES
+    base_version: int  # -1 before version 0.
 
 
-class ActivateAggregator(Request[bool]):
-    """Publish versions instead of the sender, whose node is slow. Return False to refuse. From version 6."""
+class CheckActivity(Request[bool]):
+    """Return whether this aggregator publishes versions, and has made progress. Before cluster version 6."""
 
     roles = NODES
