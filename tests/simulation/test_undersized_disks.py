@@ -26,11 +26,16 @@ DISK_BYTES = 118 * PARAMETER_COUNT // SERVER_COUNT
 TASK_COUNT = 10  # Of each member.
 
 
+@pytest.fixture
+def disk_bytes():
+    return DISK_BYTES
+
+
 @pytest.fixture(autouse=True)
-def give_each_store_a_small_disk(monkeypatch):
+def give_each_store_a_small_disk(monkeypatch, disk_bytes):
     def measure_free_space(storage):
         infos = [part.info for part in (*storage.index.blobs.values(), *storage.partial_uploads.values())]
-        storage.free_byte_count = DISK_BYTES - sum(info.byte_count for info in infos)
+        storage.free_byte_count = disk_bytes - sum(info.byte_count for info in infos)
 
     create_options = cluster.ClusterOptions
     encodings = {"download_encoding": "differences", "upload_encoding": Encoding.ROTATED2}
@@ -41,8 +46,8 @@ def give_each_store_a_small_disk(monkeypatch):
     monkeypatch.setattr(cluster, "ClusterOptions", lambda **options: create_options(**options | encodings))
 
 
-async def train_member(harness, name):
-    async with harness.create_client(create_texts(TASK_COUNT, name)) as client:
+async def train_member(harness, name, task_count=TASK_COUNT):
+    async with harness.create_client(create_texts(task_count, name)) as client:
         async for task in client.iter_tasks(1):
             await task.load_model()
             await harness.train_task(task)
@@ -92,3 +97,30 @@ async def test_the_run_ends_with_every_update_after_a_zone_has_returned(harness,
     simulated.clear_faults()
     await members
     assert (await export_model(router, tmp_path / "model.safetensors", {})).update_count == 5 * TASK_COUNT
+
+
+K950_MARK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K950: nothing moves a checkpoint's copies to a returned store"
+)
+
+
+@pytest.mark.parametrize(
+    "disk_bytes", [36 * PARAMETER_COUNT, pytest.param(32 * PARAMETER_COUNT, marks=K950_MARK)]
+)
+@simulate(aggregation=Aggregation.MEAN, shard_count=1, settings={"store": {"min_free_bytes": 0}})
+async def test_the_run_continues_after_one_of_three_stores_has_returned(harness, monkeypatch, disk_bytes):
+    monkeypatch.setattr(aggregator, "MAX_LOGGED_VERSION_COUNT", 3)
+    simulated, router = harness.cluster, harness.cluster.router
+    await router.call_leader(EnableFeature(LOGGED_VERSIONS))
+    members = [asyncio.create_task(train_member(harness, f"member {index}", 6)) for index in range(5)]
+    await router.call_leader(GetModelVersion(10, 30.0))
+    for server in simulated.get_node_servers(simulated.nodes[2]):
+        server.kill()
+    await asyncio.sleep(10)
+    simulated.clear_faults()
+    finished_members, stalled_members = await asyncio.wait(members, timeout=40)
+    for member in stalled_members:
+        member.cancel()
+    await asyncio.wait(members)
+    await asyncio.gather(*finished_members)
+    assert not stalled_members
