@@ -81,6 +81,7 @@ The refusal is not logged, so a delayed duplicate of the sample's request may st
 Nothing in the log, the receipts or the stored state changed. The scales in a sample are already multiplied, so a store's norm is what the model gets, and the ledger divides it by the root of the divisor that the member states.
 My first version applied the outlier limits to that quotient, which would have let a member add 5.7 times the documented bound. Now the sample's own norm must be within the limits, and otherwise the whole update is judged.
 A member that states a false divisor gains no larger norm.
+The limits see only the sample, so one weight of 1e30 outside it passes, although the whole update would be refused (K956). The model does not get that value. Finding it would need the base of every block, which the sample avoids reading.
 
 A store's limit on pending updates had used the unsampled size as a lower bound, which allowed 64 of them at 8 billion parameters. It now uses their real sizes.
 

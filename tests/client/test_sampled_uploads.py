@@ -173,6 +173,28 @@ async def test_all_blocks_are_encoded_only_after_a_refusal(harness, headers, mon
     assert [call.args[3].divisor for call in spy.call_args_list] == ([4, 1] if is_refused else [4])
 
 
+K956_MARK = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="K956: only the sample is judged"
+)
+
+
+@pytest.mark.usefixtures("assigned_quarter", "headers")
+@pytest.mark.parametrize("is_in_sample", [True, pytest.param(False, marks=K956_MARK)])
+@simulate(aggregation=Aggregation.MEAN, node_count=1)
+async def test_an_update_with_one_huge_value_is_refused(harness, monkeypatch, is_in_sample):
+    monkeypatch.setattr(SamplingRule, "is_divisor_allowed", lambda *_: True)
+    block_index = list_sampled_indexes("weight", 4, Sampling(4, 1 if is_in_sample else 2))[0]
+    for name in (ROTATED_UPLOADS, SAMPLED_UPLOADS):
+        await harness.cluster.router.call_leader(EnableFeature(name))
+    async with harness.create_client(create_texts(TASK_RECORD_COUNT)) as client:
+        task = await anext(client.iter_tasks(TASK_RECORD_COUNT))
+        await task.load_model()
+        await harness.train_task(task)
+        (delta := create_delta(task.update_id))["weight"].flat[256 * block_index] = 1e6
+        with pytest.raises(InputError, match="the norm of its deltas"):
+            await task.submit(delta)
+
+
 @pytest.mark.usefixtures("assigned_quarter")
 @simulate(aggregation=Aggregation.MEAN, node_count=1)
 async def test_arrays_that_change_before_a_refusal_are_not_sent(harness, headers, monkeypatch):
