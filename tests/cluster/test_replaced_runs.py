@@ -111,7 +111,7 @@ def test_change_during_a_restore_is_either_inherited_or_refused(
 
         with ThreadPoolExecutor() as pool:  # This thread runs an event loop.
             pool.submit(run_commands).result()
-        write_blobs(writer)
+        await write_blobs(writer)
 
     def attempt_changes(*_):
         assert "does not reach" in read_refusal("member", "revoke", cluster.path, "late")

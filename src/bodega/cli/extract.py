@@ -9,6 +9,7 @@ import click
 from bodega.cli.options import json_option, output_option, print_progress
 from bodega.client.extraction.works import Extractor
 from bodega.protocol.errors import InputError
+from bodega.runtime.paths import is_directory
 from bodega.runtime.temporary_files import open_output_file
 
 
@@ -36,7 +37,7 @@ def extract_text(
     """
     if output_path.suffix not in (".jsonl", ".ndjson"):
         raise InputError(f"--output {output_path} must end with .jsonl or .ndjson")
-    if not output_path.parent.is_dir():
+    if not is_directory(output_path.parent):
         raise InputError(f"the directory of --output {output_path} does not exist")
     extractor = Extractor(unit == "paragraph", notes, skip_invalid)
     report = extractor.report

@@ -20,6 +20,7 @@ from bodega.client.extraction.xml_events import ExtractionError, iter_start_tags
 from bodega.client.sources.globbing import iter_glob_matches
 from bodega.client.sources.payloads import MAX_RECORD_BYTES
 from bodega.protocol.errors import InputError
+from bodega.runtime.paths import is_directory, is_regular_file
 
 _EXTENSIONS = (".xml", ".tei", ".alto", ".epub")
 # The rest of a record's limit is left for its other field, and for the expansion by NFC.
@@ -137,13 +138,17 @@ class Extractor:
         works: dict[tuple[Kind, Path], Work] = {}
         found_paths = set()
         for root in paths:
-            names = iter_glob_matches(str(root), ["**"], lambda _: True) if root.is_dir() else [str(root)]
+            names = (
+                iter_glob_matches(str(root), ["**"], lambda _: True) if is_directory(root) else [str(root)]
+            )
             for path in map(Path, sorted(names, key=_split_numbers)):
-                if path.is_dir() or (real_path := path.resolve()) in found_paths:
+                if is_directory(path) or (real_path := path.resolve()) in found_paths:
                     continue
                 found_paths.add(real_path)
                 with self._record_error():
-                    is_candidate = path.is_file() and (path == root or path.suffix.lower() in _EXTENSIONS)
+                    is_candidate = is_regular_file(path) and (
+                        path == root or path.suffix.lower() in _EXTENSIONS
+                    )
                     if is_candidate and (kind := _detect_kind(path)):
                         key = (kind, path.parent if kind is Kind.ALTO else path)
                         works.setdefault(key, Work(kind, [])).paths.append(path)
