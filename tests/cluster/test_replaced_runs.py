@@ -104,7 +104,7 @@ def test_trial_neither_suspends_a_stopped_run_nor_takes_over_its_backup(cluster,
 def test_change_during_a_restore_is_either_inherited_or_refused(
     cluster, restore_backup, add_holder, tmp_path
 ):
-    def change_access(writer, write_blobs=NodeDataWriter._write_blobs):
+    async def change_access(writer, write_blobs=NodeDataWriter._write_blobs):
         def run_commands():
             exclude_texts(tmp_path / "press.toml", ["a"])
             run_command("member", "revoke", cluster.path, "early")
