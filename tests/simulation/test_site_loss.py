@@ -191,3 +191,13 @@ async def test_a_failed_publication_repeats_the_uploads_but_no_replay(harness, m
             await run.publish_version()
     assert not run.replay_counts
     assert set(run.upload_counts.values()) == {2}
+
+
+@simulate_three_zones
+async def test_no_slice_moves_for_a_delay_that_its_repetition_would_exceed(harness, monkeypatch, tmp_path):
+    async with start_run(harness, monkeypatch, tmp_path) as run:
+        for position, server in enumerate(run.aggregators):
+            run.upload_seconds[server.server.context.process_name] = 55.0 if position % 4 == 3 else 20.0
+        await run.publish_version()
+        run.upload_seconds.clear()
+        assert not run.replay_counts

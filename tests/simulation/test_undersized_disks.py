@@ -46,7 +46,7 @@ def give_each_store_a_small_disk(monkeypatch, disk_bytes):
     monkeypatch.setattr(cluster, "ClusterOptions", lambda **options: create_options(**options | encodings))
 
 
-async def train_member(harness, name, task_count=TASK_COUNT):
+async def train_member(harness, name, task_count=TASK_COUNT, pause_seconds=0.0):
     async with harness.create_client(create_texts(task_count, name)) as client:
         async for task in client.iter_tasks(1):
             await task.load_model()
@@ -54,15 +54,26 @@ async def train_member(harness, name, task_count=TASK_COUNT):
             task.add_trained_tokens(128)
             delta = np.random.default_rng(len(harness.requests)).normal(0, 0.01, PARAMETER_COUNT)
             assert (await task.submit({"weight": delta.astype(np.float32)})).accepted
+            await asyncio.sleep(pause_seconds)
 
 
-simulate_small_disks = simulate(
-    aggregation=Aggregation.MEAN,
-    node_count=SERVER_COUNT,
-    zone_count=3,
-    shard_count=1,
-    settings={"store": {"min_free_bytes": 0}},
-)
+def simulate_zones(**settings):
+    return simulate(
+        aggregation=Aggregation.MEAN,
+        node_count=SERVER_COUNT,
+        zone_count=3,
+        shard_count=1,
+        settings={"store": {"min_free_bytes": 0}, **settings},
+    )
+
+
+simulate_small_disks = simulate_zones()
+
+
+def kill_last_zone(simulated):
+    for node in simulated.nodes[2::3]:
+        for server in simulated.get_node_servers(node):
+            server.kill()
 
 
 @simulate_small_disks
@@ -89,9 +100,7 @@ async def test_the_run_ends_with_every_update_after_a_zone_has_returned(harness,
     await router.call_leader(EnableFeature(LOGGED_VERSIONS))
     members = asyncio.gather(*(train_member(harness, f"member {index}") for index in range(5)))
     await router.call_leader(GetModelVersion(20, 30.0))
-    for node in simulated.nodes[2::3]:
-        for server in simulated.get_node_servers(node):
-            server.kill()
+    kill_last_zone(simulated)
     await asyncio.sleep(30)
     assert not members.done()  # Six disks cannot hold three copies of two checkpoints.
     simulated.clear_faults()
@@ -124,3 +133,26 @@ async def test_the_run_continues_after_one_of_three_stores_has_returned(harness,
     await asyncio.wait(members)
     await asyncio.gather(*finished_members)
     assert not stalled_members
+
+
+# Only the larger disks can hold a checkpoint without a zone.
+@pytest.mark.parametrize("disk_bytes", [DISK_BYTES, DISK_BYTES * 7 // 5])
+@simulate_zones(healing={"failure_timeout_seconds": 10.0})
+async def test_versions_continue_while_a_lost_zone_is_healed(harness, tmp_path, monkeypatch, disk_bytes):
+    monkeypatch.setattr(aggregator, "MAX_LOGGED_VERSION_COUNT", 3)
+    simulated, router = harness.cluster, harness.cluster.router
+    await router.call_leader(EnableFeature(LOGGED_VERSIONS))
+    members = asyncio.gather(*(train_member(harness, name, TASK_COUNT, 6.0) for name in ("first", "second")))
+    await router.call_leader(GetModelVersion(10, 30.0))
+    kill_last_zone(simulated)
+    logged_counts = []
+    for update_number in range(11, 2 * TASK_COUNT):
+        version = await router.call_leader(GetModelVersion(update_number, 30.0))
+        assert version.last_update_number >= update_number
+        logged_counts.append(version.version - version.checkpoint.version)
+    await router.refresh_topology()
+    assert len(router.topology.lost_stores) == SERVER_COUNT // 3
+    assert (max(logged_counts) > 3) == (disk_bytes == DISK_BYTES)
+    simulated.clear_faults()
+    await members
+    assert (await export_model(router, tmp_path / "model.safetensors", {})).update_count == 2 * TASK_COUNT

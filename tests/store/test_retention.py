@@ -311,3 +311,19 @@ def test_retained_version_follows_its_stores_and_its_loss_is_reported(tmp_path, 
         await wait_until(lambda: cluster.get_metric(store, "lost_version_count") == 0)
 
     run_scenario(tmp_path, scenario, element_count, store_count=4, model_retention_seconds=0.0)
+
+
+def test_a_surplus_copy_is_deleted_once_the_assigned_stores_have_theirs(tmp_path):
+    async def scenario(cluster):
+        cluster.ledger.versions.append(model := await upload_model(cluster, 0))
+        [location] = model.weight_locations
+        stores = sorted(cluster.ledger.topology.get_blob_stores(location.name, location.receipt_stores))
+        await cluster.wait_for_stores(location.key, stores)
+        [other_store] = set(cluster.stores).difference(stores)
+        cluster.change_topology(retiring_stores=[location.receipt_stores[0]])
+        await cluster.wait_for_stores(location.key, [*stores, other_store])
+        cluster.change_topology(retiring_stores=[])
+        await wait_until(lambda: not cluster.get_metric(other_store, "blob_count"))
+        assert await cluster.find_stores(location.key) == stores
+
+    run_scenario(tmp_path, scenario, store_count=4)

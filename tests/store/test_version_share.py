@@ -4,6 +4,7 @@ import collections
 import itertools
 import random
 
+import msgspec
 import pytest
 
 from bodega.protocol.topology import LEDGER_GROUP, ProcessInfo, ProcessRole, Topology
@@ -76,3 +77,11 @@ def test_any_placement_fits_after_the_loss_of_a_zone_or_a_minority(zone_sizes):
 )
 def test_the_share_without_an_outage_is_one_copy_per_zone(zone_sizes, expected_share):
     assert compute_healthy_share(create_topology(zone_sizes), "n0") == pytest.approx(expected_share)
+
+
+def test_the_two_zones_that_remain_share_three_copies():
+    topology = create_topology([24, 24, 24])
+    lost_stores = [name for name, process in topology.processes.items() if process.zone == "zone-2"]
+    topology = msgspec.structs.replace(topology, retiring_stores=lost_stores)
+    assert topology.blob_quorum_size == 3
+    assert compute_healthy_share(topology, "n0") == pytest.approx(3 / 48)

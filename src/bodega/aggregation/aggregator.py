@@ -503,19 +503,22 @@ class Aggregator:
         return msgspec.structs.replace(base, anchor=anchor, differences=(), log=log)
 
     def _may_log_version(self, state: AggregationState, updates: list[AcceptedUpdate]) -> bool:
-        """A segment ends before its replay costs much more than the load of a checkpoint."""
+        """A segment ends before its replay costs much more than the load of a checkpoint, if one fits."""
         base = state.model
         if base is None or base.anchor is None or not updates or state.is_checkpoint_due:
             return False
         update_count = updates[-1].update_number - base.checkpoint.last_update_number
         mean_byte_count = sum(map(self._estimate_update_bytes, updates)) / len(updates)
-        return (
-            self._requires_feature(LOGGED_VERSIONS)
-            and self._is_model_cached
-            and base.checkpoint.last_update_number >= state.min_log_start_number
+        is_replay_cheap = (
+            self._is_model_cached
             and base.version - base.checkpoint.version < MAX_LOGGED_VERSION_COUNT
             and update_count < _MAX_LOGGED_UPDATE_COUNT * max(1, self._worker.layout.slice_byte_count >> 23)
             and update_count * mean_byte_count < _MAX_LOG_SIZE_RATIO * self._version_byte_count
+        )
+        return (
+            self._requires_feature(LOGGED_VERSIONS)
+            and (is_replay_cheap or state.lacks_checkpoint_space)
+            and base.checkpoint.last_update_number >= state.min_log_start_number
             and all(update.weight and not update.is_lost for update in updates)
         )
 

@@ -43,6 +43,7 @@ _EXCLUSION_SECONDS = 30.0  # An aggregator that has failed or was slow owns no s
 # Each relapse multiplies the time for a slow one, because each move costs a load and a second fold.
 _RELAPSE_FACTOR, _MAX_SLOW_SECONDS = 4, 3600.0
 _LOAD_BYTES_PER_SECOND = 100e6  # Of one aggregator, to estimate the cost of a move.
+_REPLAY_SECONDS_PER_UPDATE = 0.01  # Each is a short read. On busy servers it took 0.02 to 0.05 s.
 _REPLAY_BYTE_RATIO = 3  # Of the longest replay to the load of a checkpoint.
 _MIN_LOAD_BYTES_PER_SECOND = 10e6  # Below this, a load counts as stuck.
 _SLOW_SECONDS_PER_MOVE_SECOND = 50  # The least time until slices return, so that moves take under 4% of it.
@@ -192,7 +193,11 @@ class SliceScheduler:
             base and base.is_logged,
         )
         moved_count = math.ceil(self._slice_count / len(names) / max(1, len(names) - 1))  # To each other one.
-        self._move_seconds = moved_count * self._slice_load_seconds * (2 if is_logged else 1)
+        load_seconds = self._slice_load_seconds
+        if base and is_logged:
+            update_count = base.last_update_number - base.checkpoint.last_update_number
+            load_seconds = max(2 * load_seconds, update_count * _REPLAY_SECONDS_PER_UPDATE)
+        self._move_seconds = moved_count * load_seconds
         for name in filter(self.is_reported, names):
             # A report prolongs an exclusion. It begins one only if the move costs less than a late version.
             if self._move_seconds < self._min_timeout_seconds or self._slow_ends.get(name, 0.0) > now:
@@ -307,7 +312,9 @@ class SliceScheduler:
                 if load and name not in self._calls.values():
                     fold.references.setdefault(name, (seconds, load))
         ratio = _SLOW_OWNER_RATIO * (1 if len(fold.references) >= len(busy_loads) else 2)
-        base = fold.first_request.base
+        base, slot_count = fold.first_request.base, self._worker.slot_count
+        slice_seconds = [seconds / math.ceil(load / slot_count) for seconds, load in fold.references.values()]
+        repeat_seconds = statistics.median(slice_seconds or [0.0])
         max_load_seconds = self._slice_byte_count / _MIN_LOAD_BYTES_PER_SECOND
         max_load_seconds *= _REPLAY_BYTE_RATIO if base and base.is_logged else 1
         for name, load in busy_loads.items():
@@ -321,7 +328,9 @@ class SliceScheduler:
             if (seconds := now - fold.busy_times[name]) <= max_seconds:
                 continue
             fold.delay_seconds[name] = self._delay_seconds.get(name, 0.0) + seconds - max_seconds
-            if fold.delay_seconds[name] > self._move_seconds and name not in fold.slow_names:
+            # The new owners would also repeat the fold, and a checkpoint's upload.
+            is_cheaper = fold.delay_seconds[name] > self._move_seconds + repeat_seconds
+            if is_cheaper and name not in fold.slow_names:
                 logger.warning("moving the slices of aggregator %s, which has taken %.1f s", name, seconds)
                 fold.slow_names.add(name)
         for name in sorted(fold.slow_names & busy_loads.keys()):

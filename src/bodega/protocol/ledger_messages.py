@@ -478,6 +478,7 @@ class AggregationState(msgspec.Struct):
     min_log_start_number: int = 0  # For the `log_start_number` of the next version.
     due_update_count: int = 1  # The next version is due with this many updates, at the latest.
     is_space_low: bool = False  # The next version's log then has no segment but its own.
+    lacks_checkpoint_space: bool = False  # During an outage. Only a checkpoint that is due is then attempted.
 
     @property
     def aggregated_count(self) -> int:
@@ -594,6 +595,7 @@ class GetBlobRetention(LedgerRequest[BlobRetention]):
     min_log_start_number: Count = 0
     is_undersized: bool = False  # See store/space_limits.py.
     is_log_full: bool = False  # The logged updates take more space than is left for new ones.
+    version_free_byte_count: Count = 0  # This store's room for the next version, with what it has of that.
 
 
 class GetSessionOwner(LedgerRequest[int]):

@@ -106,6 +106,11 @@ class Topology(msgspec.Struct, frozen=True, dict=True):
             name for name in self.get_process_names(ProcessRole.STORE) if name not in self.retiring_stores
         ]
 
+    @functools.cached_property
+    def lost_stores(self) -> frozenset[str]:
+        """The stores that take no new blobs because they do not answer. They may return."""
+        return frozenset(self.retiring_stores).difference(self.retiring_processes)
+
     def rank_stores(self, placement_key: str) -> list[str]:
         """Order the active stores by rendezvous hashing."""
         return sorted(

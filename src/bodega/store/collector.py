@@ -217,6 +217,7 @@ class Collector:
                 min_log_start_number=self._min_log_start_number,
                 is_undersized=self._limits.is_undersized,
                 is_log_full=has_lacked_space or (is_low_on_space and self._is_log_full(usage)),
+                version_free_byte_count=self._limits.count_version_free_bytes(usage),
             ),
         )
         self._contact_deadline = math.inf

@@ -21,6 +21,7 @@ from bodega.store.blob_storage import BlobStorage
 from bodega.store.collector import Collector
 from bodega.store.settings import StoreSettings
 from bodega.store.space_limits import SpaceLimits
+from bodega.store.version_share import MIN_COPY_COUNT
 from bodega.transport.blobs import BlobReader, find_blobs
 from bodega.transport.service import ServiceContext
 
@@ -31,10 +32,18 @@ _STALL_TIMEOUT_SECONDS = 30.0
 _CONFIRMATION_TIMEOUT_SECONDS = 2.0  # With the collection interval, it bounds the reaction to a silent store.
 _MAX_RETAINED_BLOBS_PER_PASS = 64  # So that a lost copy of an update does not wait for the whole history.
 _LOST_VERSION_RETRY_SECONDS = 30.0
+_HEALING_TIME_FRACTION = 0.25  # One transfer runs for this part of the time, however slow the links are.
 
 
 def is_third_copy(topology: Topology, store: str, location: BlobLocation) -> bool:
     return store not in location.receipt_stores and topology.is_blob_quorum(location.receipt_stores)
+
+
+def is_healing_copy(topology: Topology, store: str, location: BlobLocation) -> bool:
+    """Tell whether the copy replaces that of a lost store, and two others remain. It is then not urgent."""
+    if store in location.receipt_stores or topology.lost_stores.isdisjoint(location.receipt_stores):
+        return False
+    return sum(name in topology.active_stores for name in location.receipt_stores) >= MIN_COPY_COUNT
 
 
 class Repairer:
@@ -57,6 +66,7 @@ class Repairer:
         self._is_missing = collector.is_missing
         self._repaired_state = (b"", 0)  # The incarnation and the topology's digest.
         self._deferred_blob_count = 0  # Of retained versions, for lack of space.
+        self._healing_time = 0.0  # When the next healing copy may start.
         self._settings = settings
         self._limits = limits
         self._update_byte_count = update_byte_count
@@ -92,7 +102,9 @@ class Repairer:
             due_count = len(locations) + _MAX_RETAINED_BLOBS_PER_PASS
             locations += self._iter_missing_retained_blobs()
             self.missing_blob_count = len(locations) + self._deferred_blob_count
-            await self._repair_blobs(locations[:due_count])
+            urgent_locations = [part for part in locations[:due_count] if not self._is_healing_copy(part)]
+            await self._repair_blobs(urgent_locations)
+            await self._heal_blobs(list(filter(self._is_healing_copy, locations)))
             self.missing_blob_count = sum(self._is_missing(location.key) for location in locations)
             self.missing_blob_count += self._deferred_blob_count
             if not self.missing_blob_count:
@@ -209,6 +221,23 @@ class Repairer:
                     else:
                         self._deferred_blob_count += len(locations)
 
+    def _is_healing_copy(self, location: BlobLocation) -> bool:
+        return is_healing_copy(self._router.topology, self._name, location)
+
+    async def _heal_blobs(self, locations: list[BlobLocation]) -> None:
+        """Use only space and time that new updates and versions do not need. The next pass continues."""
+        loop, size = asyncio.get_running_loop(), self._batch_size
+        if (start_time := loop.time()) < self._healing_time:
+            return
+        end_time = start_time + _HEALING_TIME_FRACTION * self._settings.collection_interval_seconds
+        for start in range(0, len(locations), size):
+            if self._storage.free_byte_count - self._limits.update_byte_count < self._limits.healing_bytes:
+                break
+            await self._repair_batches(iter([locations[start : start + size]]))
+            if loop.time() >= end_time:
+                break
+        self._healing_time = start_time + (loop.time() - start_time) / _HEALING_TIME_FRACTION
+
     async def _repair_blobs(self, locations: list[BlobLocation]) -> None:
         size = self._batch_size
         batches = (locations[start : start + size] for start in range(0, len(locations), size))
@@ -276,6 +305,8 @@ class Repairer:
     def _get_min_free_bytes(self, location: BlobLocation) -> int:
         if is_third_copy(self._router.topology, self._name, location):
             return self._limits.third_copy_bytes
+        if self._is_healing_copy(location):
+            return self._limits.healing_bytes
         model = self._collector.model
         return (
             self._limits.model_bytes

@@ -7,6 +7,8 @@ reserve also covers an outage, unless the disk is *undersized*: too small for th
 from collections.abc import Callable
 from typing import NamedTuple
 
+import msgspec
+
 from bodega.protocol.config import NodeConfig
 from bodega.protocol.limits import MIN_RETAINED_COUNT, MIN_UNDERSIZED_RETAINED_COUNT
 from bodega.protocol.model.blob_sizes import (
@@ -31,11 +33,12 @@ class StoreUsage(NamedTuple):
 class _Shares(NamedTuple):
     outage: float
     healthy: float
+    restored: float  # Like `healthy`, once the lost stores have returned.
     store_count: int  # On this host.
 
 
 class SpaceLimits:
-    """The limits, in ascending order. The topology decides this disk's share of a version."""
+    """The limits, ascending except for `healing_bytes`. The topology decides this disk's share."""
 
     def __init__(self, config: NodeConfig, get_topology: Callable[[], Topology]) -> None:
         self.max_update_bytes = self.update_byte_count = estimate_update_bytes(
@@ -47,7 +50,7 @@ class SpaceLimits:
         self._min_free_bytes = config.get_settings("store", StoreSettings).min_free_bytes
         self._get_topology = get_topology
         self._node = config.name
-        self._cached_shares: tuple[Topology | None, _Shares] = None, _Shares(0.0, 0.0, 1)
+        self._cached_shares: tuple[Topology | None, _Shares] = None, _Shares(0.0, 0.0, 0.0, 1)
         self._unused_quota_bytes = 0
 
     def record_update_size(self, byte_count: int) -> None:
@@ -58,22 +61,29 @@ class SpaceLimits:
         """An undersized disk has a quota for versions, and reserves what they do not use yet.
 
         So a store that has few slices of the newest version reserves more than its share, and updates
-        cannot take the room that the stores with many slices lack.
+        cannot take the room that the stores with many slices lack. If the larger quota after an outage
+        exceeds the disk, the earlier one stays: no checkpoint fits then, but logged versions can continue.
         """
         shares, retained_bytes = self._shares, self._retained_bytes
         stored_bytes = shares.store_count * usage.stored_byte_count
         required_bytes = self._outage_bytes + shares.healthy * retained_bytes.count_bytes(MIN_RETAINED_COUNT)
         self.is_undersized = usage.free_byte_count + stored_bytes < self._min_free_bytes + required_bytes
         retained_count = max(usage.retained_count, MIN_UNDERSIZED_RETAINED_COUNT)
-        quota_bytes = shares.healthy * (self._version_byte_count + retained_bytes.count_bytes(retained_count))
-        unused_bytes = round(quota_bytes) - shares.store_count * usage.retained_byte_count
-        unused_bytes = max(unused_bytes, self.healthy_reserve_bytes)
+        copy_bytes = self._version_byte_count + retained_bytes.count_bytes(retained_count)
+        required_bytes = self._min_free_bytes + shares.healthy * copy_bytes + 2 * self.update_byte_count
+        share = shares.healthy if usage.free_byte_count + stored_bytes >= required_bytes else shares.restored
+        unused_bytes = round(share * copy_bytes) - shares.store_count * usage.retained_byte_count
+        unused_bytes = max(unused_bytes, round(share * self._version_byte_count))
         self._unused_quota_bytes = max(0, unused_bytes - usage.unpublished_byte_count)
 
     def lacks_space(self, usage: StoreUsage, byte_count: int) -> bool:
         """Return whether an update would be refused if each store of the host had `byte_count` more."""
         free_byte_count = usage.free_byte_count - self._shares.store_count * byte_count
         return free_byte_count < self.update_bytes + self.update_byte_count
+
+    def count_version_free_bytes(self, usage: StoreUsage) -> int:
+        free_byte_count = max(0, usage.free_byte_count - self.model_bytes) // self._shares.store_count
+        return free_byte_count + usage.unpublished_byte_count
 
     @property
     def model_bytes(self) -> int:
@@ -88,6 +98,11 @@ class SpaceLimits:
     @property
     def update_bytes(self) -> int:
         return self._compute_update_limit(self.reserve_bytes)
+
+    @property
+    def healing_bytes(self) -> int:
+        """For the third copy that a lost store had. New updates keep as much room as a version takes."""
+        return self.update_bytes + self.healthy_reserve_bytes + self.update_byte_count
 
     @property
     def third_copy_bytes(self) -> int:
@@ -124,11 +139,14 @@ class SpaceLimits:
     def _shares(self) -> _Shares:
         if (topology := self._get_topology()) is not self._cached_shares[0]:
             node, stores = self._node, topology.node_stores.get(self._node) or [""]
+            retiring_stores = [name for name in topology.retiring_stores if name not in topology.lost_stores]
+            restored_topology = msgspec.structs.replace(topology, retiring_stores=retiring_stores)
             self._cached_shares = (
                 topology,
                 _Shares(
                     compute_version_share(topology, node),
-                    compute_healthy_share(topology, node),
+                    share := compute_healthy_share(topology, node),
+                    min(share, compute_healthy_share(restored_topology, node)),
                     topology.count_host_processes(stores[0], ProcessRole.STORE),
                 ),
             )

@@ -1,8 +1,13 @@
-"""Frees replaceable data when a limit stops the run: third copies, unpublished slices and stalled updates."""
+"""Frees surplus copies of the newest version, and other replaceable data when a limit stops the run.
+
+That data is third copies, unpublished slices and stalled updates.
+"""
 
 import asyncio
+import itertools
+from collections.abc import Mapping, Sequence
 
-from bodega.protocol.blobs import parse_blob_name
+from bodega.protocol.blobs import BlobLocation, parse_blob_name
 from bodega.protocol.stores.store_messages import BlobKey
 from bodega.store.admission import Admission
 from bodega.store.blob_storage import BlobStorage
@@ -12,6 +17,7 @@ from bodega.transport.blobs import locate_blobs
 from bodega.transport.service import ServiceContext
 
 _STALL_TIMEOUT_SECONDS = 10.0
+_PASSES_PER_SURPLUS_CHECK = 10
 
 
 class SpaceRecovery:
@@ -27,7 +33,7 @@ class SpaceRecovery:
         self._stalls: dict[int | None, tuple[dict[BlobKey, int], float]] = {}
 
     async def run(self) -> None:
-        while True:
+        for pass_number in itertools.count(1):
             await self._collector.wait_for_pass(self._collector.pass_count + 1)
             while self._admission.replica_refusals:
                 self._withdraw_stalled_updates(self._admission.replica_refusals.pop())
@@ -37,6 +43,8 @@ class SpaceRecovery:
                 await self._delete_third_copies()
             elif self._admission.is_refusing_updates and not self._collector.needed_updates:
                 await self._delete_third_copies()
+            if pass_number % _PASSES_PER_SURPLUS_CHECK == 0:
+                await self._delete_surplus_copies()
 
     def _withdraw_stalled_updates(self, member_number: int | None) -> None:
         """Withdraw the updates of `member_number`, or of all for None, if none is accepted or progresses.
@@ -77,14 +85,41 @@ class SpaceRecovery:
 
     async def _delete_third_copies(self) -> None:
         """Delete those that the receipt stores confirm now. A receipt store never gives up its copy."""
-        locations = [
-            location
-            for location in self._collector.list_needed_locations()
-            if location.key in self._storage.index.blobs
-            and is_third_copy(self._router.topology, self._name, location)
-        ]
-        stores = sorted({store for location in locations for store in location.receipt_stores})
-        stores_by_key, _ = await locate_blobs(self._router, stores, [location.key for location in locations])
-        for location in locations:
-            if self._router.topology.is_blob_quorum(stores_by_key[location.key] & {*location.receipt_stores}):
+        locations = self._collector.list_needed_locations()
+        await self._delete_confirmed_copies(
+            {location: () for location in locations if self._holds_third_copy(location)}
+        )
+
+    async def _delete_surplus_copies(self) -> None:
+        """A repeated upload leaves them, and so does the healing of a store that has returned since."""
+        model, topology = self._collector.model, self._router.topology
+        locations = map(model.locations_by_key.get, self._storage.index.models) if model else ()
+        await self._delete_confirmed_copies(
+            {
+                location: stores
+                for location in filter(self._holds_third_copy, filter(None, locations))
+                if self._name
+                not in (stores := topology.get_blob_stores(location.name, location.receipt_stores))
+            }
+        )
+
+    def _holds_third_copy(self, location: BlobLocation) -> bool:
+        is_held = location.key in self._storage.index.blobs
+        return is_held and is_third_copy(self._router.topology, self._name, location)
+
+    async def _delete_confirmed_copies(self, required_stores: Mapping[BlobLocation, Sequence[str]]) -> None:
+        """Delete each blob that a quorum of its receipt stores and all of its `required_stores` hold."""
+        stores = {
+            store
+            for location, names in required_stores.items()
+            for store in (*location.receipt_stores, *names)
+        }
+        stores_by_key, _ = await locate_blobs(
+            self._router, sorted(stores), [location.key for location in required_stores]
+        )
+        for location, names in required_stores.items():
+            holders = stores_by_key[location.key]
+            if holders.issuperset(names) and self._router.topology.is_blob_quorum(
+                holders & {*location.receipt_stores}
+            ):
                 self._collector.delete_blob(location.key)

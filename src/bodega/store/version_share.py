@@ -38,8 +38,8 @@ def _compute_domain_share(topology: Topology, nodes: set[str], node: str) -> flo
     """The copies of a slice take different failure domains, until all but `quorum_size - 1` are full."""
     domains = topology.node_zones if topology.requires_two_zones else {name: name for name in {*nodes, node}}
     sizes, quorum_size = collections.Counter(domains[name] for name in nodes), topology.blob_quorum_size
-    if len(sizes) < quorum_size:
-        return 1.0
+    if len(sizes) < quorum_size:  # The two zones that remain of three share three copies.
+        return min(1.0, quorum_size / len(sizes) / max(1, sizes[domains[node]]))
     return min(1.0, quorum_size / (len(sizes) - quorum_size + 1)) / max(1, sizes[domains[node]])
 
 

@@ -151,6 +151,7 @@ class ModelServer:
             live.update_count if store_space.is_log_full else self._schedule.min_log_start_number,
             self._schedule.due_update_count,
             store_space.is_low,
+            store_space.lacks_checkpoint_space,
         )
 
     async def acquire_aggregator_lease(

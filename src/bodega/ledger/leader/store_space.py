@@ -12,13 +12,18 @@ from bodega.protocol.topology import Topology
 from bodega.protocol.versions import CLUSTER_VERSION_6
 
 _REFUSAL_TIMEOUT_SECONDS = 5.0
+_REPORT_TIMEOUT_SECONDS = 5.0  # A store reports every second.
 
 
 class StoreSpace:
     """Uploads avoid a full store, so only a majority of the stores shortens the log or the history."""
 
-    def __init__(self, live: LiveState, get_topology: Callable[[], Topology]) -> None:
+    def __init__(
+        self, live: LiveState, get_topology: Callable[[], Topology], version_byte_count: int
+    ) -> None:
         self._live = live
+        self._version_byte_count = version_byte_count
+        self._free_bytes: dict[str, tuple[int, float]] = {}  # For a version, with the time of the report.
         self._get_topology = get_topology
         self._low_stores: dict[str, bool] = {}
         self._undersized_stores: dict[str, bool] = {}
@@ -33,9 +38,26 @@ class StoreSpace:
     def is_log_full(self) -> bool:
         """A report from before the last checkpoint is outdated."""
         version = self._live.model.checkpoint.version if self._live.model else 0
-        return self._has_majority({store: number >= version for store, number in self._full_versions.items()})
+        flags = {store: number >= version for store, number in self._full_versions.items()}
+        return self._has_majority(flags) and not self.lacks_checkpoint_space
+
+    @property
+    def lacks_checkpoint_space(self) -> bool:
+        """Tell whether stores are missing, and a checkpoint may not fit on the others.
+
+        Its attempt would take their space and stop the versions, so the log goes on until it blocks uploads.
+        A new leader has no reports yet, which postpones a checkpoint by one version.
+        """
+        if self._live.cluster_version < CLUSTER_VERSION_6:
+            return False
+        topology, min_time = self._get_topology(), asyncio.get_running_loop().time() - _REPORT_TIMEOUT_SECONDS
+        reports = filter(None, map(self._free_bytes.get, topology.active_stores))
+        byte_counts = [byte_count for byte_count, time in reports if time >= min_time]
+        is_outage = bool(topology.lost_stores) or len(byte_counts) < len(topology.active_stores)
+        return is_outage and sum(byte_counts) < topology.blob_quorum_size * self._version_byte_count
 
     def record_report(self, report: GetBlobRetention) -> None:
+        self._free_bytes[report.store] = report.version_free_byte_count, asyncio.get_running_loop().time()
         self._low_stores[report.store] = report.is_low_on_space
         self._undersized_stores[report.store] = report.is_undersized
         self._full_versions[report.store] = report.model_version if report.is_log_full else -1

@@ -29,6 +29,7 @@ from bodega.protocol.ledger_messages import (
     Verdict,
 )
 from bodega.protocol.model.backlog_reports import SessionBacklog
+from bodega.protocol.model.blob_sizes import estimate_version_bytes
 from bodega.protocol.model.outliers import ModelNorms
 from bodega.protocol.model.sampled_blocks import UNSAMPLED, Sampling
 from bodega.protocol.run.curves import read_loss
@@ -50,7 +51,11 @@ class Submissions:
         backlogs: ClientReports[SessionBacklog],
     ) -> None:
         self.incarnations = StoreIncarnations(context.router, context.runtime.random)
-        self.store_space = StoreSpace(state.live, self._get_topology)
+        self.store_space = StoreSpace(
+            state.live,
+            self._get_topology,
+            estimate_version_bytes(context.config.model_schema, context.config.manifest),
+        )
         self._config = context.config
         self._state = state
         self._leadership = leadership
