@@ -95,7 +95,9 @@ class ProgressTable:
             timer = loop.call_later(delay_seconds, check_call, age_seconds >= due_seconds)
 
         def record_sample(_: object) -> None:
+            nonlocal check_call
             timer.cancel()
+            del check_call  # It refers to itself, and that cycle would retain the call's payload.
             del cost.calls[call]
             now = loop.time()
             if has_lagged := self._lagging_calls.pop(call, None) is not None:

@@ -181,16 +181,19 @@ class ReadSources:
                 source, kind, call, read.max_byte_count, repeat_read, _MAX_OVERDUE_READ_SECONDS
             )
 
+        def is_pending() -> bool:
+            return store in calls and not calls[store].done()
+
         def repeat_read() -> None:
             replicas = (name for name in self.list_replicas(location) if name not in calls)
             replica = next((name for name in replicas if is_preferred(router, name)), None)
-            if replica is not None and router.progress.may_repeat and not calls[store].done():
+            if replica is not None and router.progress.may_repeat and is_pending():
                 router.progress.record_repetition(request.max_byte_count)
                 is_chunk = isinstance(request, ReadChunk)
                 start_read(replica, msgspec.structs.replace(request, holders=None) if is_chunk else request)
 
         def handle_outcome(call: asyncio.Future[BlobChunk]) -> None:
-            if not (call.cancelled() or calls[store].done()) and call.exception() is not None:
+            if is_pending() and not call.cancelled() and call.exception() is not None:
                 repeat_read()
             changed.notify_waiters()
 
@@ -204,6 +207,7 @@ class ReadSources:
             return source, calls[source].result()
         finally:
             cancel_futures(calls.values())
+            calls.clear()  # The functions above form a cycle, which would retain the chunks.
 
     async def call_with_hedge(
         self, store: str, request: ReadChunk, location: BlobLocation

@@ -71,6 +71,7 @@ async def upload_blob(
         progress = next(task for task in tasks if task.done()).result()
     finally:
         await cancel_tasks(tasks)
+        tasks.clear()  # The traceback of a cancelled one forms a cycle, which would retain `data`.
     return UploadedBlob(digest, len(data), progress.receipts)
 
 
