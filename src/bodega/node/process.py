@@ -23,6 +23,7 @@ from bodega.node.garbage_collector import run_garbage_collector
 from bodega.node.huge_pages import move_heap_to_huge_pages
 from bodega.node.layout import get_audit_directory, get_control_path, get_pid_path
 from bodega.node.monitoring import serve_monitoring
+from bodega.node.node_pids import NodePids
 from bodega.node.pid_file import lock_pid_file
 from bodega.node.process_config import read_process_config
 from bodega.node.process_identity import read_identity, save_certificate
@@ -31,8 +32,12 @@ from bodega.node.start_refusals import publish_refusal
 from bodega.protocol.errors import BodegaError, InputError
 from bodega.protocol.identity import Role, TlsIdentity
 from bodega.protocol.run.run_parameters import ConfigMismatchError
+from bodega.protocol.topology import ProcessRole
 from bodega.runtime.loop_executor import LoopExecutor
-from bodega.runtime.tasks import list_leaf_errors
+from bodega.runtime.process_group import ProcessGroup
+from bodega.runtime.processor import Processor
+from bodega.runtime.tasks import cancel_futures, list_leaf_errors
+from bodega.runtime.traffic import TrafficCounters
 from bodega.transport.certificate_renewal import run_renewals
 from bodega.transport.certificates import read_expiry_time
 from bodega.transport.router import Router
@@ -88,9 +93,10 @@ async def serve_until_terminated(
     identity = read_identity(node_directory, process_name, config)
     network = TlsNetwork(identity, Role.NODE)
     network.reports_member_keys = bool(config.tag_key)
-    server = ServerProcess(
-        node_directory, config, process_name, create_network_runtime(network), audit_directory
-    )
+    runtime, node_pids = create_network_runtime(network), NodePids(node_directory)
+    processes = ProcessGroup(node_pids.list_pids)
+    runtime.processor, runtime.traffic = Processor(processes), TrafficCounters(processes)
+    server = ServerProcess(node_directory, config, process_name, runtime, audit_directory)
     server.rpc_server.requires_alpn = bool(config.tls.node_name_suffix)
     if config.requires_run_id:  # A run that release 0.3.0 created has certificates without the qualifier.
         server.rpc_server.required_run_qualifier = config.tls.node_name_suffix
@@ -107,6 +113,8 @@ async def serve_until_terminated(
     async with serve_monitoring(server), asyncio.TaskGroup() as tasks:
         collector_task = tasks.create_task(run_garbage_collector())
         huge_page_task = tasks.create_task(move_heap_to_huge_pages())
+        # Only a store measures its node's CPU and disk.
+        pid_tasks = [tasks.create_task(node_pids.run())] if server.info.role == ProcessRole.STORE else []
         server_task = tasks.create_task(server.run())
         renewal_task = tasks.create_task(
             run_renewals(server.context.router, lambda: identity, save_identity, identity_changed)
@@ -120,6 +128,7 @@ async def serve_until_terminated(
         collector_task.cancel()
         huge_page_task.cancel()
         renewal_task.cancel()
+        cancel_futures(pid_tasks)
     logger.info("stopped %s", process_name)
 
 

@@ -188,7 +188,7 @@ class Trials:
         return await asyncio.shield(trial)
 
     async def _get_cpu_seconds(self, _peer: Peer, _request: GetCpuSeconds) -> float:
-        return self._context.runtime.processor.get_cpu_seconds()
+        return self._context.runtime.processor.get_runnable_seconds()
 
     async def _transfer_bytes(self, _peer: Peer, request: TransferBytes) -> bytes:
         return b"" if request.data else bytes(TRIAL_TRANSFER_BYTES)
@@ -289,8 +289,9 @@ class Trials:
         """Return the mean stall of consecutive calls, or None if `name` is down or silent.
 
         Neither the round trip nor the CPU time of the two processes is a stall, so a busy process has none.
+        Nor is their wait for a core, because only the trial of the CPU can tell a busy node from a slow one.
         """
-        get_own_seconds = self._context.runtime.processor.get_cpu_seconds
+        get_own_seconds = self._context.runtime.processor.get_runnable_seconds
         interval_seconds = _LOCAL_INTERVAL_SECONDS if is_local else _REMOTE_INTERVAL_SECONDS[length]
         latencies: list[float] = []
         idle_times: list[float] = []  # At each reply: the clock, less the CPU time of both processes.

@@ -93,7 +93,7 @@ class MeasureResource(Request[float]):
 
 
 class GetCpuSeconds(Request[float]):
-    """Return at once the CPU time that the process has used."""
+    """Return at once the CPU time that the process has used or has waited for."""
 
     roles = NODES | GATEWAYS
 

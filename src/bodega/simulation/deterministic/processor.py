@@ -14,6 +14,9 @@ class SimulatedProcessor(Processor):
     def get_cpu_seconds(self) -> float:
         return self._loop.cpu_seconds
 
+    def get_runnable_seconds(self) -> float:
+        return self.get_cpu_seconds()
+
     async def measure_core_count(
         self, thread_count: int, cpu_seconds: float, timeout_seconds: float
     ) -> float:
