@@ -287,3 +287,35 @@ def test_resource_that_other_work_fills_is_slow_only_if_the_sum_is(
         assert list_defective_nodes(cluster) == is_slow * ["server-1"]
 
     check_scenario(scenario, msgspec.structs.replace(SHAPE, node_count=3))
+
+
+def test_load_on_all_links_that_ends_before_the_references_measure_causes_no_verdict():
+    async def scenario(cluster, _):
+        def end_load_at_first_reference(_source, _destination, frame):
+            if b"MeasureResource" in frame[:64]:
+                cluster.network.bytes_per_second.clear()
+            return True
+
+        for node in list_servers(cluster):
+            limit_link(cluster, node, 4 * MEBIBYTE)
+        cluster.network.filter_frame = end_load_at_first_reference
+        await start_trial(cluster, "server-1")
+        await asyncio.sleep(5)
+        assert not cluster.network.bytes_per_second
+        assert list_defective_nodes(cluster) == []
+
+    check_scenario(scenario, msgspec.structs.replace(SHAPE, node_count=3))
+
+
+def test_load_on_all_links_names_no_server_that_is_still_avoided():
+    async def scenario(cluster, _):
+        limit_link(cluster, "server-1", 4 * MEBIBYTE)
+        await start_trial(cluster, "server-1")
+        await cluster.wait_until(lambda: list_defective_nodes(cluster), 5)
+        for node in list_servers(cluster):
+            limit_link(cluster, node, 4 * MEBIBYTE)
+        while list_defective_nodes(cluster):
+            assert list_named_nodes(cluster) == []
+            await asyncio.sleep(0.5)
+
+    check_scenario(scenario, msgspec.structs.replace(SHAPE, node_count=3))

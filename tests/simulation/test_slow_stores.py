@@ -9,7 +9,7 @@ import pytest
 
 from bodega.protocol.blobs import BlobLocation, format_model_blob_name
 from bodega.protocol.digests import hash_blob
-from bodega.protocol.health_messages import SLOWDOWN_METRICS, AvoidNode, ReportLag, Resource
+from bodega.protocol.health_messages import LINK_RESOURCES, SLOWDOWN_METRICS, AvoidNode, ReportLag, Resource
 from bodega.protocol.versions import CLUSTER_VERSION_5
 from bodega.runtime.tasks import cancel_tasks
 from bodega.simulation.deterministic.disk import DiskThrottle
@@ -120,9 +120,9 @@ async def run_transfers(cluster, interval_seconds=0.25):
 
 
 @pytest.mark.parametrize(
-    ("slow_down", "resource"), [(limit_disk, Resource.DISK), (limit_link, Resource.LINK)]
+    ("slow_down", "resources"), [(limit_disk, [Resource.DISK]), (limit_link, LINK_RESOURCES)]
 )
-def test_slow_server_is_avoided_and_named_for_as_long_as_it_is_slow(slow_down, resource):
+def test_slow_server_is_avoided_and_named_for_as_long_as_it_is_slow(slow_down, resources):
     async def scenario(cluster, _):
         async with run_transfers(cluster) as samples:
             await asyncio.sleep(2)
@@ -136,7 +136,9 @@ def test_slow_server_is_avoided_and_named_for_as_long_as_it_is_slow(slow_down, r
         for _ in range(8):  # Longer than a hold, and without any load.
             await asyncio.sleep(5)
             assert list_named_nodes(cluster) == list_defective_nodes(cluster) == [VICTIM]
-        rate, reference_rate = map(get_store_metrics(cluster, VICTIM).get, SLOWDOWN_METRICS[resource])
+        metrics = get_store_metrics(cluster, VICTIM)
+        (resource,) = (resource for resource in resources if SLOWDOWN_METRICS[resource][0] in metrics)
+        rate, reference_rate = map(metrics.get, SLOWDOWN_METRICS[resource])
         assert rate == pytest.approx(2 * MEBIBYTE, rel=0.2)
         assert reference_rate > 50 * MEBIBYTE
         cluster.clear_faults()
@@ -288,8 +290,7 @@ def test_link_that_members_with_one_address_fill_is_named_only_if_it_is_slow(lin
         await asyncio.sleep(3)
         await start_trial(cluster, "server-1")
         await asyncio.sleep(15)
-        assert list_defective_nodes(cluster) == ["server-1"]
-        assert list_named_nodes(cluster) == is_named * ["server-1"]
+        assert list_defective_nodes(cluster) == list_named_nodes(cluster) == is_named * ["server-1"]
         await cancel_tasks(downloads)
 
     check_scenario(scenario, msgspec.structs.replace(SHAPE, node_count=3))

@@ -18,7 +18,7 @@ from bodega.protocol.access.enrollment_messages import (
 )
 from bodega.protocol.errors import RequestRefusedError, UnreachableError
 from bodega.protocol.gateway_messages import WatchRecords
-from bodega.protocol.health_messages import AvoidNode, GetCpuSeconds, GetRelayedByteCount, Ping, ReportLag
+from bodega.protocol.health_messages import AvoidNode, GetCpuSeconds, Ping, ReportLag
 from bodega.protocol.identity import Peer
 from bodega.protocol.process_messages import (
     GetNodeSettings,
@@ -73,11 +73,7 @@ class GatewayService:
             WatchRecords: self._notices.watch_records,
             DescribeRun: self._describe_run,
             EnrollMember: self._enroll_member,
-            GetRelayedByteCount: self._get_relayed_byte_count,
         }
-
-    async def _get_relayed_byte_count(self, _peer: Peer, _request: GetRelayedByteCount) -> int:
-        return self._router.transfer_meter.count_relayed_bytes()
 
     def get_metrics(self) -> dict[str, float]:
         return {

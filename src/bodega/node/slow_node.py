@@ -17,14 +17,12 @@ from bodega.protocol.health_messages import (
     LINK_RESOURCES,
     SLOWDOWN_METRICS,
     AvoidNode,
-    GetRelayedByteCount,
     MeasureResource,
     ReportLag,
     Resource,
     TrialLength,
 )
 from bodega.protocol.identity import Peer
-from bodega.protocol.topology import ProcessRole
 from bodega.runtime.tasks import cancel_futures
 from bodega.transport.server import Handlers
 from bodega.transport.service import ServiceContext
@@ -37,7 +35,7 @@ _FIRST_RATIO, _LATER_RATIO = 4.0, 3.0
 _MIN_PEER_COUNT, _REFERENCE_COUNT = 2, 3
 _REFERENCE_TIMEOUT_SECONDS = 10.0
 _REFERENCE_LIFETIME_SECONDS = {TrialLength.SHORT: 20.0, TrialLength.LONG: 60.0}
-_GATEWAY_TIMEOUT_SECONDS = 1.0
+_NAMING_REFERENCE_SECONDS = 3.0  # The maximum age of the reference with which a node is first named.
 _TRIAL_INTERVAL_SECONDS = 0.75  # While the node is avoided, until the trials agree.
 _CONFIRMED_INTERVAL_SECONDS = 4.0  # A trial costs CPU time, and fills a slow link.
 _BACKOFF_RANGE_SECONDS = (0.25, 8.0)  # After a trial that the node has passed.
@@ -78,6 +76,12 @@ class _Episode:
     def is_settled(self) -> bool:
         return (self._passed_count or self._failed_count) >= _CONFIRMATION_TRIAL_COUNT
 
+    @property
+    def is_next_failure_named(self) -> bool:
+        return self.slowdown is None and (
+            self._is_confirmed or self._failed_count + 1 >= _CONFIRMATION_TRIAL_COUNT
+        )
+
     def record_verdict(self, now: float, slowdown: Slowdown) -> None:
         self._verdict_count += 1
         self._failed_count = self._passed_count = 0
@@ -86,13 +90,12 @@ class _Episode:
             self.slowdown = slowdown
         self._extend_hold(now)
 
-    def record_failure(self, now: float, slowdown: Slowdown, is_busy: bool) -> None:
+    def record_failure(self, now: float, slowdown: Slowdown) -> None:
         """A single failure may be a stall of a healthy node."""
         self._return_count += self._is_confirmed and self._passed_count >= _CONFIRMATION_TRIAL_COUNT
         self._failed_count, self._passed_count = self._failed_count + 1, 0
         if self._is_confirmed or self._failed_count >= _CONFIRMATION_TRIAL_COUNT:
-            self._is_confirmed = not is_busy
-            self.slowdown = None if is_busy else slowdown
+            self._is_confirmed, self.slowdown = True, slowdown
         self._extend_hold(now)
 
     def record_pass(self) -> None:
@@ -229,7 +232,7 @@ class SlowNodeCheck:
     async def _run_trial(
         self, resource: Resource, length: TrialLength, value: float | None = None
     ) -> Slowdown | None:
-        """An old reference can acquit a node. A first verdict needs a new one, as a load may be on all."""
+        """An old reference can acquit. A verdict or a name needs a new one, as a load may be on all."""
         is_first = length == TrialLength.SHORT
         ratio = _FIRST_RATIO if is_first and resource != Resource.CPU else _LATER_RATIO
         if value is None:
@@ -238,7 +241,11 @@ class SlowNodeCheck:
         reference_value = self._get_recent_reference(resource, length)
         if not _may_be_slow(resource, value, reference_value, ratio):
             return None
-        if reference_value is None or is_first:
+        needs_new_reference = is_first or (
+            self._episode.is_next_failure_named
+            and self._get_recent_reference(resource, length, _NAMING_REFERENCE_SECONDS) is None
+        )
+        if reference_value is None or needs_new_reference:
             calls = [asyncio.create_task(self._fetch_reference(resource, length, _FIRST_RATIO * value))]
             # A stall of shared hardware must show on both sides, so this node measures again meanwhile.
             # Transfers would compete for the same peers.
@@ -250,16 +257,25 @@ class SlowNodeCheck:
             finally:
                 cancel_futures(calls)
             value = (min if resource == Resource.DELAY else max)([value, *values])
-        is_noisy = is_first and resource in LINK_RESOURCES and reference_value < SUFFICIENT_VALUES[resource]
-        if is_noisy and _may_be_slow(resource, value, reference_value, ratio):
-            # Among saturated nodes, one node's rates vary tenfold.
-            value = max(value, await self._trials.measure_resource(resource, length))
+        if (
+            needs_new_reference
+            and resource in LINK_RESOURCES
+            and _may_be_slow(resource, value, reference_value, ratio)
+        ):
+            # A load on all links may have ended before the references began. Among saturated nodes, one
+            # node's rates also vary tenfold, so a screening would not do.
+            is_noisy = reference_value < SUFFICIENT_VALUES[resource]
+            last_length = TrialLength.SHORT if is_noisy else TrialLength.SCREENING
+            value = max(value, await self._trials.measure_resource(resource, last_length))
         is_slow = _may_be_slow(resource, value, reference_value, ratio)
         return Slowdown(resource, value, reference_value) if is_slow else None
 
-    def _get_recent_reference(self, resource: Resource, length: TrialLength) -> float | None:
+    def _get_recent_reference(
+        self, resource: Resource, length: TrialLength, max_age_seconds: float | None = None
+    ) -> float | None:
         sample_time, value = self._references.get((resource, length), (-math.inf, 0.0))
-        return value if self._loop.time() < sample_time + _REFERENCE_LIFETIME_SECONDS[length] else None
+        max_age_seconds = max_age_seconds or _REFERENCE_LIFETIME_SECONDS[length]
+        return value if self._loop.time() < sample_time + max_age_seconds else None
 
     async def _fetch_reference(
         self, resource: Resource, length: TrialLength, target_rate: float = 0.0
@@ -311,50 +327,24 @@ class SlowNodeCheck:
                     if result is None:
                         episode.record_pass()
                     else:
-                        resource = result[0].resource
-                        episode.record_failure(self._loop.time(), *result)
+                        resource = result.resource
+                        episode.record_failure(self._loop.time(), result)
                         hold.reschedule(episode.end_time)
                         self._send_hold()
         except TimeoutError:
             episode.slowdown = None
 
-    async def _repeat_trials(self, last_resource: Resource) -> tuple[Slowdown, bool] | None:
-        """Return the slowdown, and whether the transfers of members that cannot leave explain it.
-
-        Without its load, a node may show the same fault in another resource: a narrow link has no queue then.
-        """
+    async def _repeat_trials(self, last_resource: Resource) -> Slowdown | None:
+        """Without its load, a node may show its fault in another resource: a narrow link has no queue."""
         self._trial_count += 1
-        resources = sorted(self._list_resources(), key=lambda r: r != last_resource)
-        for resource in resources:
-            start_counts, start_time = await self._fetch_relayed_byte_counts(resource), self._loop.time()
+        for resource in sorted(self._list_resources(), key=lambda r: r != last_resource):
             try:
-                slowdown = await self._run_trial(resource, TrialLength.LONG)
+                if slowdown := await self._run_trial(resource, TrialLength.LONG):
+                    return slowdown
             except BodegaError:
                 if resource == last_resource:
                     raise
-                continue
-            if slowdown is not None:
-                end_counts = await self._fetch_relayed_byte_counts(resource)
-                byte_count = sum(max(0, n - start_counts.get(name, n)) for name, n in end_counts.items())
-                rate = slowdown.value + byte_count / max(self._loop.time() - start_time, 1e-3)
-                if resource in LINK_RESOURCES and _LATER_RATIO * rate >= slowdown.reference_value:
-                    return slowdown, True
-                return slowdown, False
         return None
-
-    async def _fetch_relayed_byte_counts(self, resource: Resource) -> dict[str, int]:
-        """Return the count of each gateway of this node that answers, if `resource` is the link."""
-        byte_counts = {}
-        for name, process in self._router.topology.processes.items():
-            if (
-                resource in LINK_RESOURCES
-                and process.node == self._node
-                and process.role == ProcessRole.GATEWAY
-            ):
-                with contextlib.suppress(BodegaError):
-                    call = self._router.start_call(name, GetRelayedByteCount(), _GATEWAY_TIMEOUT_SECONDS)
-                    byte_counts[name] = await call
-        return byte_counts
 
     def _send_hold(self) -> None:
         request = AvoidNode(self._episode.end_time - self._loop.time())

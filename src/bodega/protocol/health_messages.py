@@ -78,7 +78,7 @@ TRIAL_WRITE_BYTES = 2**20
 
 
 class ReportLag(Request[None]):
-    """Ask a process for a trial of its node. This and the next six need cluster version 6."""
+    """Ask a process for a trial of its node. This and the next five need cluster version 6."""
 
     roles = NODES | GATEWAYS
 
@@ -116,12 +116,6 @@ class AvoidNode(Request[None]):
 
     roles = NODES | GATEWAYS
     seconds: Annotated[float, msgspec.Meta(ge=0, le=3600)]
-
-
-class GetRelayedByteCount(Request[int]):
-    """Return how many of members' blob bytes a gateway has relayed to or from other nodes since its start."""
-
-    roles = NODES
 
 
 class FindLeaders(Request[dict[str, str]]):

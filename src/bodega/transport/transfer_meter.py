@@ -52,9 +52,5 @@ class TransferMeter:
         purpose = TransferPurpose.RELAYED_DOWNLOAD if is_download else TransferPurpose.RELAYED_UPLOAD
         self.record_bytes(purpose, store, byte_count)
 
-    def count_relayed_bytes(self) -> int:
-        purposes = TransferPurpose.RELAYED_DOWNLOAD, TransferPurpose.RELAYED_UPLOAD
-        return sum(count for (purpose, _), count in self._byte_counts.items() if purpose in purposes)
-
     def get_metrics(self) -> dict[str, float]:
         return {METRIC_NAMES[key]: count for key, count in self._byte_counts.items() if count}

@@ -32,7 +32,7 @@ from bodega.simulation.deterministic.disk import FaultyDisk
 from bodega.simulation.deterministic.local_settings import vary_settings
 from bodega.simulation.deterministic.network import Endpoint, VirtualNetwork
 from bodega.simulation.deterministic.passages import MemoryPassageCorpus
-from bodega.simulation.deterministic.processor import NoTrafficCounters, SimulatedProcessor
+from bodega.simulation.deterministic.processor import SimulatedProcessor, SimulatedTrafficCounters
 from bodega.simulation.deterministic.replica_probe import probe_replica
 from bodega.simulation.deterministic.scheduler import ProcessLoop
 from bodega.simulation.history.calls import Call, RecordedRequest
@@ -122,7 +122,8 @@ class SimulatedServer(SimulatedProcess):
         if not endpoint.loop.is_dead:
             self.disk.mount_directory(self.directory)
             runtime = Runtime(endpoint, self.disk, generator, get_unix_time=endpoint.loop.time)
-            runtime.processor, runtime.traffic = SimulatedProcessor(endpoint.loop), NoTrafficCounters()
+            runtime.processor = SimulatedProcessor(endpoint.loop)
+            runtime.traffic = SimulatedTrafficCounters(endpoint)
             config = self.config
             if self.settings_generator is not None:
                 config = vary_settings(config, self.settings_generator)

@@ -4,6 +4,7 @@ import asyncio
 
 from bodega.runtime.processor import Processor
 from bodega.runtime.traffic import TrafficCounters
+from bodega.simulation.deterministic.network import Endpoint
 from bodega.simulation.deterministic.scheduler import ProcessLoop
 
 
@@ -24,11 +25,15 @@ class SimulatedProcessor(Processor):
         return thread_count * self._loop.core_fraction
 
 
-class NoTrafficCounters(TrafficCounters):
-    """The counters of the real machine would make a run irreproducible."""
+class SimulatedTrafficCounters(TrafficCounters):
+    """Only a rate-limited link counts its bytes. Other traffic takes nothing from an unlimited one."""
+
+    def __init__(self, endpoint: Endpoint) -> None:
+        self._endpoint = endpoint
 
     def count_link_bytes(self, is_inbound: bool) -> dict[str, int]:
-        return {}
+        link = self._endpoint.network.shared_links.get((self._endpoint.peer.name, not is_inbound))
+        return {"link": link.byte_count if link else 0}
 
     def count_disk_bytes(self) -> dict[str, int]:
         return {}
