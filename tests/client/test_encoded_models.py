@@ -13,6 +13,7 @@ from unittest import mock
 import numpy as np
 import pytest
 
+from bodega.aggregation.slice_worker import SliceWorker
 from bodega.client import model_cache
 from bodega.client.models import (
     anchor_cache,
@@ -303,6 +304,46 @@ async def test_a_task_applies_each_step_twice_and_its_download_does_not(harness,
     assert byte_counts["download"] == 0
     assert byte_counts["training"] == 3 * anchor_bytes
     assert byte_counts["load"] == pytest.approx(3 * anchor_bytes, rel=0.01)
+
+
+@simulate_mean_run
+async def test_after_a_short_task_the_anchor_is_written_while_the_version_is_computed(
+    harness, tmp_path, monkeypatch
+):
+    fold_slice, write_slice = SliceWorker.fold_slice, anchor_file.AnchorFile.write_slice
+    fetch_version, phases, write_phases = model_cache.fetch_version, ["wait"], []
+
+    async def fold_slowly(worker, request):
+        await asyncio.sleep(0.5)
+        return await fold_slice(worker, request)
+
+    async def fetch_recorded_version(*arguments):
+        phases.append("download")
+        try:
+            return await fetch_version(*arguments)
+        finally:
+            phases.append("task")
+
+    def record_write(*arguments):
+        write_phases.append(phases[-1])
+        return write_slice(*arguments)
+
+    monkeypatch.setattr(SliceWorker, "fold_slice", fold_slowly)
+    monkeypatch.setattr(model_cache, "fetch_version", fetch_recorded_version)
+    monkeypatch.setattr(anchor_file.AnchorFile, "write_slice", record_write)
+    async with harness.create_client(create_texts(4), state_directory=tmp_path) as client:
+        async for task in client.iter_tasks(1):
+            await task.load_model()
+            data = bytes((await task._state.fetch_model()).data)
+            gc.collect()
+            await harness.train_task(task)
+            task.add_trained_tokens(128)
+            if len(write_phases) == 3 * SLICE_COUNT:
+                break
+            await task.submit(create_delta(0))
+            phases.append("wait")
+    assert write_phases == SLICE_COUNT * ["download"] + 2 * SLICE_COUNT * ["wait"]
+    assert data == (await download_model(harness, None))[0]
 
 
 @simulate_mean_run

@@ -17,6 +17,7 @@ from bodega.protocol.ledger_messages import GetModelVersion, GetRebaseVersion, M
 from bodega.protocol.model.weights import MAX_CONCURRENT_SHARE
 from bodega.protocol.run.manifest import Aggregation
 from bodega.runtime.batch_interval import BATCH_INTERVAL_SECONDS
+from bodega.runtime.tasks import cancel_futures
 from bodega.transport.router import Router
 
 logger = logging.getLogger(__name__)
@@ -236,7 +237,13 @@ class ModelCache:
     async def _download_newest_model(self, slack_seconds: float = 0.0, is_prefetch: bool = False) -> Model:
         start_time = asyncio.get_running_loop().time()
         self._cancel_anchor_follower()  # It could otherwise advance the anchor past that of `version`.
-        version = await wait_for_base_version(self._router, lambda: self.is_stopping, slack_seconds)
+        # A member that waits for its own update is idle until that version is published.
+        is_idle = self.is_sequential and self.model is not None
+        compactions = [self._router.start_background_task(self._anchors.compact_slices())] if is_idle else []
+        try:
+            version = await wait_for_base_version(self._router, lambda: self.is_stopping, slack_seconds)
+        finally:
+            cancel_futures(compactions)
         self.is_model_outdated = version is None
         if version is None and (version := await self._router.call_leader(GetModelVersion())) is None:
             raise NotFoundError("the client was stopped before the aggregator published the initial model")

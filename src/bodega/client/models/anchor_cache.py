@@ -111,6 +111,25 @@ class AnchorCache:
                 if byte_count >= sum(part.byte_count for part in version.anchor.slices):
                     return
 
+    async def compact_slices(self) -> None:
+        """Write the pending steps that every version in use has. A download would otherwise wait for that.
+
+        A slice that fails stays as it is, and the next download replaces it.
+        """
+
+        async def compact_queued_slices() -> None:
+            buffer = self._slice_buffers.acquire_buffer(max_byte_count)
+            for offset, part in queued_slices:
+                if part.has_unused_position and not self._file.has_write_failed:
+                    store_bytes = functools.partial(self._store_slice, offset, Spool(None, is_in_memory=True))
+                    await run_blocking(part.compact_slice, buffer[: part.byte_count], store_bytes)
+
+        async with self._lock, asyncio.TaskGroup() as group:
+            queued_slices = iter(list(self._slices.items()))
+            max_byte_count = max((part.byte_count for part in self._slices.values()), default=0)
+            for _ in range(_CONCURRENT_SLICE_COUNT):
+                group.create_task(compact_queued_slices())
+
     async def _download_slices(
         self, anchor: Anchor, differences: list[ByteRange], is_in_memory: bool
     ) -> tuple[int, list[VersionSlice]]:
