@@ -45,6 +45,7 @@ from bodega.protocol.tensors import (
     view_file,
     view_update,
 )
+from bodega.runtime.parallel import call_in_threads
 
 Delta: TypeAlias = Mapping[str, npt.NDArray[Any]]
 BlockEncoder: TypeAlias = Callable[[bytes, Sampling], Tensors]  # Gets the rotation seed.
@@ -130,12 +131,21 @@ def _count_varying_values(sample: npt.NDArray[Any]) -> int:
 def _contains_initial_model(delta: Delta, model: Model, manifest: RunManifest) -> bool:
     """A true delta may repeat all earlier ones, but then differs from the weights by the initial model."""
     validate_update(model.schema, view_file(delta))
-    buffer_names, square_sum = list_buffer_names(model.schema, manifest.model_metadata), 0.0
-    for name, spec in model.schema.items():
-        if spec.dtype in FLOAT_DTYPE_NAMES and name not in buffer_names:
-            for start, values in iter_array_pieces(delta[name]):
-                square_sum += sum_squares(values.astype(np.float32) - model.read_piece(name, start))
-    return square_sum < (manifest.initial_model_norm / 2) ** 2
+    buffer_names, square_sums = list_buffer_names(model.schema, manifest.model_metadata), []
+
+    def compare_piece(piece: tuple[str, int, npt.NDArray[Any]]) -> None:
+        name, start, values = piece
+        square_sums.append(sum_squares(values.astype(np.float32, copy=False) - model.read_piece(name, start)))
+
+    names = (name for name, spec in model.schema.items() if spec.dtype in FLOAT_DTYPE_NAMES)
+    pieces = (
+        (name, *piece)
+        for name in names
+        if name not in buffer_names
+        for piece in iter_array_pieces(delta[name])
+    )
+    call_in_threads(compare_piece, pieces, model.byte_count)
+    return sum(sorted(square_sums)) < (manifest.initial_model_norm / 2) ** 2
 
 
 def encode_change(
