@@ -163,7 +163,7 @@ async def test_the_operator_waits_for_a_checkpoint_only_if_the_owners_cannot_del
 async def test_an_export_with_metadata_is_written_once(harness, tmp_path, monkeypatch, value):
     router, path = harness.cluster.router, tmp_path / "output" / "model"
     path.parent.mkdir()
-    monkeypatch.setattr("bodega.client.models.model_export.write_model_file", None)
+    monkeypatch.setattr("bodega.client.models.model_files.write_model_file", None)
     async with harness.create_client(create_texts(20)) as client:
         logged = await train_tasks(harness, client.iter_tasks(1), 2)
         expected = view_tensors(await export_weights(harness, tmp_path, logged.version))

@@ -13,9 +13,8 @@ import msgspec
 
 from bodega.client.models.model_files import (
     choose_output_file,
-    convert_for_export,
     create_export_metadata,
-    write_model_file,
+    write_exported_model,
 )
 from bodega.protocol.errors import (
     CorruptionError,
@@ -31,7 +30,7 @@ from bodega.protocol.ledger_messages import (
     ListModelVersions,
     ModelVersion,
 )
-from bodega.protocol.tensors import encode_metadata_prefix, insert_metadata_prefix, view_file, view_tensors
+from bodega.protocol.tensors import encode_metadata_prefix, insert_metadata_prefix, view_tensors
 from bodega.protocol.timeouts import QUERY_TIMEOUT_SECONDS
 from bodega.runtime.disk import Disk
 from bodega.runtime.tasks import run_blocking
@@ -125,9 +124,7 @@ async def _write_output_file(
 
     def add_metadata(descriptor: int) -> None:
         data = memoryview(mmap.mmap(descriptor, 0, access=mmap.ACCESS_READ))[len(prefix) :]
-        converted, file_metadata = convert_for_export(path, tensors := view_tensors(data), metadata)
-        if converted is not tensors or file_metadata != metadata or not is_sliced:
-            write_model_file(path, view_file(converted, create_export_metadata(file_metadata)))
+        if write_exported_model(path, view_tensors(data), metadata, only_if_converted=is_sliced):
             raise _ConvertedError
         Disk().write_at(descriptor, insert_metadata_prefix(data, prefix), 0)
 

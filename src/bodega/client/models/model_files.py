@@ -158,25 +158,21 @@ def _normalize_rope_settings(config: Mapping[str, Any]) -> Mapping[str, Any]:
     return {**config, "rope_parameters": parameters | {"full_attention": parameters}}
 
 
-def write_exported_model(path: Path, tensors: Tensors, metadata: Mapping[str, str]) -> None:
-    tensors, metadata = convert_for_export(path, tensors, metadata)
-    write_model_file(path, view_file(tensors, create_export_metadata(metadata)))
-
-
 def create_export_metadata(metadata: Mapping[str, str]) -> dict[str, str]:
     """It includes the run's metadata, so that a run that starts from the file has the same fingerprint."""
     return {**_FRAMEWORK_METADATA, **metadata}
 
 
-def convert_for_export(
-    path: Path, tensors: Tensors, metadata: Mapping[str, str]
-) -> tuple[Tensors, Mapping[str, str]]:
-    """Return the tensors and the metadata for `path`, which are the arguments unless they need a conversion.
+def write_exported_model(
+    path: Path, tensors: Tensors, metadata: Mapping[str, str], *, only_if_converted: bool = False
+) -> bool:
+    """Return whether `path` was written. With `only_if_converted`, that needs other tensors or metadata.
 
     Under PEFT's file name, the tensors get the names that PEFT expects, and its configuration is added.
     Under the file name of Transformers, they get the layout of `save_pretrained`, and the configuration files
     that the directory lacks are added.
     """
+    run_tensors, run_metadata = tensors, metadata
     if ADAPTER_CONFIG_KEY in metadata and path.name == ADAPTER_FILE_NAME:
         tensors, config = convert_to_adapter(tensors, metadata), metadata[ADAPTER_CONFIG_KEY].encode()
         check_classifier_adapter(tensors, metadata)
@@ -189,7 +185,10 @@ def convert_for_export(
                 write_model_file(path.with_name(name), BufferList([text.encode()]))
     elif any(_CHECKPOINT_PREFIX in name for name in tensors):
         tensors, metadata = _remove_checkpoint_prefixes(tensors, metadata)
-    return tensors, metadata
+    if only_if_converted and tensors is run_tensors and metadata == run_metadata:
+        return False
+    write_model_file(path, view_file(tensors, create_export_metadata(metadata)))
+    return True
 
 
 def _remove_checkpoint_prefixes(

@@ -27,10 +27,12 @@ READ_REQUEST_NAMES = frozenset(
         "GetSteering",
         "GetTopology",
         "IssueBulkTicket",
+        "ListCachedSlices",
         "ListChanges",
         "ListMemberNames",
         "ListModelVersions",
         "ListUpdates",
+        "ReadCachedSlice",
         "ReadChunk",
         "WatchControlState",
     }
