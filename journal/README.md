@@ -143,6 +143,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [When a model version is due](version-cadence.md)
 - [Sampled uploads](sampled-uploads.md)
 - [How a member keeps its model](member-model-storage.md)
+- [A lone member's wait between tasks, and the export](lone-member-wait.md)
 - [Weights that must not change](masked-blocks.md)
 - [The cost of a model cycle in aggregators and members](aggregator-and-member-cost.md)
 - [Writing a round's state once](round-state.md)

@@ -134,7 +134,7 @@ With 100 million parameters and nothing spooled in memory, a file system of 260 
 | The same for the load | 2.6 | 2.7 | 5.3 |
 
 Only the load grows faster than the model. It fills 16 GiB of new pages, which are slow on this virtual machine, but it was not profiled. 8 billion parameters were not run.
-An export of a model with metadata still writes a temporary copy first, so it needs twice the model's size on its disk.
+An export of a model with metadata then wrote a temporary copy first; it [no longer does](lone-member-wait.md#the-export).
 
 ## A member alone, and the export
 
@@ -153,7 +153,7 @@ The slowest submission is always the second. The benchmark's delta then equals t
 Overlapping the member's own stages could save at most its encoding, 0.45 s per billion, and the shorter of its download and load, 1.3 s. That would leave 14 s of 15.8, so it was not built.
 
 **The export is as slow as before.** Starting the disk's writeback during the download gained nothing: it is in the second column, and was removed.
-The export [waits for a checkpoint](model-checkpoints.md#results), which stores the state too, before it reads the weights. Only reading them from the owners' memory would avoid that, and it is not built.
+The export [waits for a checkpoint](model-checkpoints.md#results), which stores the state too, before it reads the weights. Only reading them from the owners' memory would avoid that. [A later entry](lone-member-wait.md) does, and corrects the cause of the wait.
 
 ## Idle time on a capped link
 
