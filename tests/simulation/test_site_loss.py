@@ -10,7 +10,7 @@ import pytest
 from bodega.aggregation import aggregator, slice_worker
 from bodega.aggregation.replay import SliceReplayer
 from bodega.client.models.model_export import export_model
-from bodega.protocol.errors import OutcomeUnknownError
+from bodega.protocol.errors import ConflictError
 from bodega.protocol.ledger_messages import EnableFeature, GetModelVersion, PublishModelVersion
 from bodega.protocol.model import slices
 from bodega.protocol.run.features import LOGGED_VERSIONS
@@ -175,22 +175,51 @@ async def test_a_successor_continues_the_version_of_its_predecessor(harness, mon
         assert set(run.upload_counts.values()) == {1}
 
 
-@simulate_three_zones
-async def test_a_failed_publication_repeats_the_uploads_but_no_replay(harness, monkeypatch, tmp_path):
-    call_ledger, failed_versions = aggregator.call_ledger, set()
+def refuse_publications(monkeypatch, refusal_count, on_refusal=lambda _: None):
+    call_ledger, refusal_counts = aggregator.call_ledger, collections.Counter()
 
-    async def fail_once_per_version(router, request, *arguments):
-        if isinstance(request, PublishModelVersion) and request.model.version not in failed_versions:
-            failed_versions.add(request.model.version)
-            raise OutcomeUnknownError("a receipt store does not answer")
+    async def call_or_refuse(router, request, *arguments):
+        if isinstance(request, PublishModelVersion) and refusal_counts[request.model.version] < refusal_count:
+            refusal_counts[request.model.version] += 1
+            on_refusal(request.model)
+            raise ConflictError("no quorum of stores confirms a copy")
         return await call_ledger(router, request, *arguments)
 
+    monkeypatch.setattr(aggregator, "call_ledger", call_or_refuse)
+
+
+@pytest.mark.parametrize(("refusal_count", "upload_count"), [(1, 1), (5, 2)])
+@simulate_three_zones
+async def test_a_refused_publication_needs_no_replay(
+    harness, monkeypatch, tmp_path, refusal_count, upload_count
+):
     async with start_run(harness, monkeypatch, tmp_path) as run:
-        monkeypatch.setattr(aggregator, "call_ledger", fail_once_per_version)
+        refuse_publications(monkeypatch, refusal_count)
         for _ in range(3):
             await run.publish_version()
     assert not run.replay_counts
-    assert set(run.upload_counts.values()) == {2}
+    assert set(run.upload_counts.values()) == {upload_count}
+
+
+@simulate_three_zones
+async def test_only_the_slices_of_a_failed_store_are_uploaded_again(harness, monkeypatch, tmp_path):
+    affected_names = set()
+
+    def kill_store(model):
+        if not affected_names:
+            stores = (store for part in model.new_blob_locations for store in part.receipt_stores)
+            store, _ = collections.Counter(stores).most_common()[-1]
+            affected_names.update(
+                part.name for part in model.new_blob_locations if store in part.receipt_stores
+            )
+            harness.cluster.servers[store].kill()
+
+    async with start_run(harness, monkeypatch, tmp_path) as run:
+        refuse_publications(monkeypatch, 1, kill_store)
+        version = await run.publish_version()
+        repeated_names = {name for name, count in run.upload_counts.items() if count > 1}
+        assert affected_names <= repeated_names < {part.name for part in version.new_blob_locations}
+    assert not run.replay_counts
 
 
 @simulate_three_zones

@@ -21,6 +21,7 @@ import msgspec
 
 from bodega.aggregation.initial_version import SHARE_SLICE_TIMEOUT_SECONDS, DiskSpaceCheck, ShareUploader
 from bodega.aggregation.peer_election import PeerElection
+from bodega.aggregation.receipt_check import select_confirmed_slices
 from bodega.aggregation.replay import has_round_end
 from bodega.aggregation.settings import AggregatorSettings
 from bodega.aggregation.slice_scheduler import SliceScheduler
@@ -79,6 +80,7 @@ logger = logging.getLogger(__name__)
 
 _RETRY_SECONDS = 0.5
 _POLL_SECONDS = 2.0
+_MAX_PARTIAL_RETRY_COUNT = 4  # Of a publication. The next attempt then uploads every slice again.
 # The updates of an early fold share their requests and one pass over the totals. So it waits for an eighth
 # of a version's updates, but only for a bounded time.
 _EARLY_FOLDS_PER_VERSION = 8
@@ -444,17 +446,38 @@ class Aggregator:
         slice_seconds = byte_count / len(self._worker.layout.slices) / _MIN_BYTES_PER_SECOND
         self._expect_progress(slice_seconds)
 
-        async def fold_slices(request: FoldSlice) -> list[FoldedSlice]:
+        async def fold_slices(request: FoldSlice, results: dict[int, FoldedSlice]) -> list[FoldedSlice]:
             request = msgspec.structs.replace(request, base=base and self._trim_base(base))
             return await self._scheduler.fold_slices(
-                request, self._list_peers(), lambda: self._expect_progress(slice_seconds)
+                request, self._list_peers(), lambda: self._expect_progress(slice_seconds), results
             )
 
-        slices = await fold_slices(fold := self._plan_fold(state, updates))
+        slices = await fold_slices(fold := self._plan_fold(state, updates), {})
         if fold.anchor_action and not all(part.differences for part in slices):  # The base's anchor is lost.
             fold = msgspec.structs.replace(fold, anchor_action=AnchorAction.CREATE, is_logged=False)
-            slices = await fold_slices(fold)
+            slices = await fold_slices(fold, {})
+        for _ in range(_MAX_PARTIAL_RETRY_COUNT if fold.attempt_id else 0):
+            try:
+                await self._publish_slices(state, fold, slices, start_time)
+                return
+            except (ConflictError, OutcomeUnknownError) as error:
+                self._expect_progress(slice_seconds + _POLL_SECONDS)
+                await asyncio.sleep(_RETRY_SECONDS)
+                if await call_ledger(self._router, GetModelVersion()) != base:
+                    raise
+                if await self._list_version_updates(state) != updates:  # One of them has been skipped.
+                    raise
+                await self._router.refresh_topology()
+                results = await select_confirmed_slices(
+                    self._router, slices, ("model", slices[0].weights.digest)
+                )
+                logger.warning("uploading %d slices again: %s", len(slices) - len(results), error)
+            fold = msgspec.structs.replace(fold, attempt_id=self._create_attempt_id())
+            slices = await fold_slices(fold, results)
         await self._publish_slices(state, fold, slices, start_time)
+
+    def _create_attempt_id(self) -> int:
+        return self._router.runtime.random.randrange(1, 2**53)
 
     def _plan_fold(self, state: AggregationState, updates: list[AcceptedUpdate]) -> FoldSlice:
         """Keep the updates of an earlier attempt, since the owners have its results instead of its base."""
@@ -464,7 +487,7 @@ class Aggregator:
             updates, attempt_id = updates[:update_count], attempt.attempt_id
         is_logged = self._may_log_version(state, updates)
         if self._has_ledger_lease and self._is_sliced:
-            attempt_id = attempt_id or self._router.runtime.random.randrange(1, 2**53)
+            attempt_id = attempt_id or self._create_attempt_id()
             # The next attempt has a new id, because the ledger may refuse the receipts of this one.
             self._previous_attempt = VersionAttempt(0, state.aggregated_count + len(updates))
         action = self._choose_anchor_action(state.model, updates, is_logged)

@@ -146,13 +146,17 @@ class SliceScheduler:
                 self._router.start_background_task(self._send_preparation(name, request))
 
     async def fold_slices(
-        self, first_request: FoldSlice, peers: list[str], on_progress: Callable[[], None]
+        self,
+        first_request: FoldSlice,
+        peers: list[str],
+        on_progress: Callable[[], None],
+        results: dict[int, FoldedSlice],
     ) -> list[FoldedSlice]:
-        """Send `first_request` with each slice index. Raise the errors of this process's own worker."""
+        """Send `first_request` for each slice that `results` lacks. Raise this process's own errors."""
         if self._slice_count == 1:
             return [await self._worker.fold_slice(first_request)]
         loop = asyncio.get_running_loop()
-        fold = _VersionFold(first_request, loop.time())
+        fold = _VersionFold(first_request, loop.time(), results=dict(results))
         try:
             while len(fold.results) < self._slice_count:
                 assignment = self._assign_slices(
