@@ -53,6 +53,14 @@ Two changes between those versions were measured only together. A round was half
 
 A takeover first claimed its share without the limit to the records that are due. One overdue passage then made a slow mirror claim all freed ones, and a job with a slow and a fast mirror took 86 s instead of 47; records need 39.
 
+A round is counted in freed passages, but spent in whole stretches. That missed P4 when the member of an anthology died, and a library had each of its sentences in another long book: a round took one or two books.
+A round now also claims all overdue passages of other stretches, without those stretches' other passages, which the member would only hoard. Seconds from the expiry to the last claim, with real processes on a busy machine, one run each:
+
+| Freed sentences; length of each book; round trip | Before | Now |
+|---|---|---|
+| 1,000; 1,000 sentences; 80 ms | 33, and 2 if they are all in one book | 5 |
+| 700; 2,000 sentences; 100 ms | 40 | 5 |
+
 ## At scale
 
 **500,000 scattered tags.** Ranges take 8 bytes per tag at worst, so a frame of 2 MiB held 260,000. A bitmap was the plan, but its size follows the span of the offsets, which has no bound, and it would be a new format in two logs.

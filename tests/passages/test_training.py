@@ -360,3 +360,29 @@ async def test_few_freed_passages_of_many_documents_share_rounds(harness, open_c
         await asyncio.sleep(2)
         assert (len(entries), backlog.total_counts[Stage.FREED]) == (40, 0)
         assert len(harness.list_requests(client, ClaimTags)) - initial_count <= 2 * 8
+
+
+@simulate(shard_count=4)
+async def test_distant_member_takes_over_passages_of_many_documents_in_time(harness, open_corpus):
+    """An anthology has one sentence of each book, and a round of one task's size holds only a few books."""
+    book_count, book_length = 300, 120
+    quotations = create_documents(0, book_count, 1, 1)
+    books = [
+        f"{text} {quotation}"
+        for text, quotation in zip(
+            create_documents(1, book_count, book_length, book_length), quotations, strict=True
+        )
+    ]
+    harness.cluster.network.conditions.member_delay_seconds = 0.15
+    async with harness.create_client(open_corpus([" ".join(quotations)])) as victim:
+        await harness.train_task(await anext(victim.iter_tasks(book_count)), 1)
+        async with harness.create_client(open_corpus(books)) as busy:
+            await anext(busy.iter_tasks(400))
+            await harness.wait_until(
+                lambda: busy.get_statistics().registered_record_count == book_count * (book_length + 1), 60
+            )
+            harness.disconnect(victim)
+            await harness.wait_until(
+                lambda: busy.get_statistics().taken_over_record_count == book_count, LEASE_SECONDS + 30
+            )
+            harness.reconnect_all()

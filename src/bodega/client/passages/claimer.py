@@ -262,8 +262,24 @@ class PassageClaimer(Claimer):
             parts = [await backlog.remove_unasked_entries(stretches, UNASKED_STAGES)]
         parts.append(backlog.remove_freed_entries(stretches, self.calls.stalled_call_counts > 0))
         claim_round.has_freed_entries = is_takeover or len(parts[-1]) > 0
+        # A few freed passages in each of many long stretches would take too many rounds for P4. So a round
+        # with room also claims the overdue ones of other stretches, without those stretches' other passages.
+        has_room = is_takeover and 2 * len(parts[-1]) < _MAX_ROUND_COUNT
+        if has_room and len(overdue := self._peek_overdue_entries()):
+            stretches = list_stretches(backlog.documents, np.concatenate([seeds, overdue]), task_size)
+            parts.append(backlog.remove_freed_entries(stretches, self.calls.stalled_call_counts > 0))
         claim_round.unasked = np.concatenate(parts)
         return stretches
+
+    def _peek_overdue_entries(self) -> Entries:
+        """Return the freed entries whose deadline has passed, or at most `_MAX_ROUND_COUNT` of them."""
+        times, max_time = self._backlog.expiry_times, asyncio.get_running_loop().time() - SHARE_SECONDS
+        shards = np.flatnonzero((times.oldest_times <= max_time) & (self.calls.stalled_call_counts == 0))
+        parts = [decode_entries(b"")]
+        for shard in shards.tolist():
+            count = min(times.count_oldest_records(shard, max_time), _MAX_ROUND_COUNT // len(shards))
+            parts.append(self._backlog.peek_freed_entries(shard, count))
+        return np.concatenate(parts)
 
     def _park_stalled_entries(self, claim_round: _Round) -> None:
         """They wait as freed records, which are claimed once their shard answers again."""
