@@ -67,10 +67,12 @@ class ProgressTable:
         byte_count: int,
         on_lag: Callable[[], object] = lambda: None,
         max_seconds: float = math.inf,
+        count_bytes: Callable[[Any], int] | None = None,
     ) -> None:
         """Compare `call` with other peers' calls of the same `kind`. `on_lag` is called at most once.
 
         After `max_seconds`, an overdue call lags even if no other peer has had work meanwhile.
+        `count_bytes` gets the result of a call that may transfer less than `byte_count`.
         """
         loop = asyncio.get_running_loop()
         cost = self._costs[kind].get(peer) or self._costs[kind].setdefault(peer, _PeerCost())
@@ -105,7 +107,9 @@ class ProgressTable:
             if has_succeeded := not call.cancelled() and call.exception() is None:
                 budget_bytes = self._repeat_budget_bytes + _REPEATED_FRACTION * byte_count
                 self._repeat_budget_bytes = min(budget_bytes, _MAX_REPEAT_BURST_BYTES)
-            if has_succeeded or has_lagged:
+            # A blob's short last chunk would make its peer look faster than all that transfer whole chunks.
+            is_short = has_succeeded and count_bytes and count_bytes(call.result()) < byte_count / 2
+            if (has_succeeded and not is_short) or has_lagged:
                 sample = (now - start_time) / weighted_byte_count
                 is_recent = now - cost.sample_time < _SAMPLE_LIFETIME_SECONDS
                 excess = max(0.0, cost.seconds_per_byte - sample) if is_recent else 0.0

@@ -178,7 +178,13 @@ class ReadSources:
             calls[source] = call = router.start_call(source, cast(ReadChunk, read), CALL_TIMEOUT_SECONDS)
             call.add_done_callback(handle_outcome)
             router.progress.track_call(
-                source, kind, call, read.max_byte_count, repeat_read, _MAX_OVERDUE_READ_SECONDS
+                source,
+                kind,
+                call,
+                read.max_byte_count,
+                repeat_read,
+                _MAX_OVERDUE_READ_SECONDS,
+                lambda chunk: len(chunk.data),
             )
 
         def is_pending() -> bool:
