@@ -66,3 +66,17 @@ def test_repeated_bytes_are_a_tenth_of_the_finished_ones_after_a_burst():
         assert 130 <= caller.table.repeated_byte_count // MEBIBYTE <= 133
 
     run_in_virtual_time(check_budget())
+
+
+def test_short_last_chunk_makes_no_whole_chunk_lag():
+    async def check_lag():
+        table, lagging_peers, calls = Caller().table, [], []
+        for peer, seconds, byte_count in (("a1", 0.5, MEBIBYTE), ("a2", 0.01, 1)):
+            calls.append(call := asyncio.create_task(asyncio.sleep(seconds, bytes(byte_count))))
+            table.track_call(
+                peer, "read", call, MEBIBYTE, lambda p=peer: lagging_peers.append(p), count_bytes=len
+            )
+        await asyncio.gather(*calls)
+        assert lagging_peers == []
+
+    run_in_virtual_time(check_lag())
