@@ -230,8 +230,11 @@ class Repairer:
         if (start_time := loop.time()) < self._healing_time:
             return
         end_time = start_time + _HEALING_TIME_FRACTION * self._settings.collection_interval_seconds
+        slices = self._collector.model.slices if self._collector.model else ()
+        byte_count = max([self._limits.update_byte_count, *(2 * part.byte_count for part in slices)])
         for start in range(0, len(locations), size):
-            if self._storage.free_byte_count - self._limits.update_byte_count < self._limits.healing_bytes:
+            # A refusal would follow the read of the first chunk. A slice's state is twice its size.
+            if self._storage.free_byte_count - byte_count < self._limits.healing_bytes:
                 break
             await self._repair_batches(iter([locations[start : start + size]]))
             if loop.time() >= end_time:

@@ -21,6 +21,8 @@ from bodega.protocol.topology import ProcessRole, Topology
 from bodega.store.settings import StoreSettings
 from bodega.store.version_share import MIN_COPY_COUNT, compute_healthy_share, compute_version_share
 
+_UPDATE_ROOM_FRACTION = 0.25  # Of a checkpoint. With 4,000 members, that holds the updates of five versions.
+
 
 class StoreUsage(NamedTuple):
     free_byte_count: int  # Of the disk, which the stores of a host share.
@@ -101,8 +103,9 @@ class SpaceLimits:
 
     @property
     def healing_bytes(self) -> int:
-        """For the third copy that a lost store had. New updates keep as much room as a version takes."""
-        return self.update_bytes + self.healthy_reserve_bytes + self.update_byte_count
+        """For the third copy that a lost store had. New updates keep a part of a version's share."""
+        room_bytes = round(_UPDATE_ROOM_FRACTION * self.healthy_reserve_bytes)
+        return self.update_bytes + room_bytes + self.update_byte_count
 
     @property
     def third_copy_bytes(self) -> int:
