@@ -148,6 +148,7 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [The cost of a model cycle in aggregators and members](aggregator-and-member-cost.md)
 - [Writing a round's state once](round-state.md)
 - [Slices with owners, and early folds](slice-owners.md)
+- [Versions after the loss of a site](site-loss.md)
 - [What an update costs a store](store-request-costs.md)
 - [What a downloaded byte costs a store](send-cost.md)
 - [Sending each byte of the model once](send-each-byte-once.md)

@@ -101,7 +101,7 @@ At first a slow owner got its slices back after 30 s each time. On nine machines
 The first version also gave out the few slices that rendezvous hashing moves between healthy owners, in the middle of a version. A test counted nine folds of eight slices. Those now move with the next version.
 
 **The active role.** It stays with an aggregator for as long as the ledger hears of progress from any owner, and a fold that has run for long may pause for half of that time. A slow active aggregator's own slices move like any others.
-If its node has a defect, it also asks a peer to publish, between two versions. Waiting for a standby's timeout instead would cost 2 s or more.
+If its node has a defect, it also asks a peer to publish, between two versions. Waiting for a standby's timeout instead would cost 2 s or more. [A lease at the ledger](site-loss.md) has since replaced the probes and that request.
 
 In the simulator, with slices of 0.1 s and one owner at 12 s, the first version takes under 4 s and later ones under 1.5 s. So do those during the return, with loads of 5 s (`tests/simulation/test_slow_aggregators.py`).
 One run of `bodega bench --scenario slow-server --case link`, with 8 million parameters, then had a p99 of folds of 1.2 times the healthy one, and of claims 1.9 times: 34 ms.

@@ -16,7 +16,9 @@ from tests.simulation.test_undersized_disks import (
 )
 
 K975_MARK = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K975: a requested checkpoint is attempted even if it cannot fit"
+    strict=True,
+    raises=AssertionError,
+    reason="K975: a requested checkpoint is attempted even if it cannot fit",
 )
 
 
@@ -38,7 +40,9 @@ async def test_healing_leaves_the_room_for_updates(harness, disk_bytes, is_heale
 @pytest.mark.parametrize("disk_bytes", [DISK_BYTES])
 @pytest.mark.parametrize("requests_checkpoint", [False, pytest.param(True, marks=K975_MARK)])
 @simulate_small_disks
-async def test_logged_versions_continue_without_room_for_a_checkpoint(harness, disk_bytes, requests_checkpoint):
+async def test_logged_versions_continue_without_room_for_a_checkpoint(
+    harness, disk_bytes, requests_checkpoint
+):
     simulated, router = harness.cluster, harness.cluster.router
     await router.call_leader(EnableFeature(LOGGED_VERSIONS))
     members = asyncio.gather(*(train_member(harness, f"member {index}", 7, 15.0) for index in range(5)))
