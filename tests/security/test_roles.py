@@ -24,7 +24,7 @@ EXPECTED_NAMES = {
     Role.READ_ONLY_OPERATOR: """CountAcceptedUpdates CountExclusions CountTakeovers DescribeCluster
         DescribeRun FindBlobs GetAccessRecords GetAggregationState GetCurves GetExclusionPolicies
         GetAccounts GetLedgerSummary GetLedgerTime GetModelVersion GetProcessStatus GetRunParameters
-        GetSteering
+        GetSteering ListCachedSlices ReadCachedSlice
         GetTopology IssueBulkTicket ListChanges ListMemberNames ListModelVersions ListUpdates Ping ReadChunk
         RenewCertificate RequestCredit WatchControlState""",
 }
