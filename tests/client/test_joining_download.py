@@ -15,27 +15,30 @@ from bodega.transport.bulk import channels
 from tests.client.simulated import simulate
 from tests.simulation.test_store_scenarios import import_servers, use_small_chunks  # noqa: F401
 
-WEIGHTS = np.random.default_rng(0).standard_normal(2**19, np.float32).astype(np.float16)
 CHUNK_BYTES = 2**12
+SLICE_BYTES = 16 * CHUNK_BYTES
 
 
-@pytest.fixture(autouse=True)
-def scaled_model(monkeypatch):
-    """The anchor has 16 slices of 16 chunks."""
+@pytest.fixture
+def weights(monkeypatch, slice_count):
+    """Scale the model and the chunks down, and return the initial weights."""
+    values = np.random.default_rng(0).standard_normal(slice_count * SLICE_BYTES // 2, np.float32)
+    weights = values.astype(np.float16)
     create_options = cluster.ClusterOptions
     use_small_chunks(monkeypatch, CHUNK_BYTES)
-    monkeypatch.setattr(slices, "MIN_SLICE_BYTES", 16 * CHUNK_BYTES)
+    monkeypatch.setattr(slices, "MIN_SLICE_BYTES", SLICE_BYTES)
     monkeypatch.setattr(channels, "MIN_PAYLOAD_BYTES", 1)
     monkeypatch.setattr(anchor_cache, "_MIN_DIRECT_BYTES", 0)
-    monkeypatch.setattr(cluster, "encode_tensors", lambda _: encode_tensors({"weight": WEIGHTS}))
+    monkeypatch.setattr(cluster, "encode_tensors", lambda _: encode_tensors({"weight": weights}))
     monkeypatch.setattr(
         cluster,
         "ClusterOptions",
         lambda **options: create_options(**options | {"download_encoding": "differences"}),
     )
+    return weights
 
 
-async def measure_join(harness, server_chunk_rate, member_chunk_rate):
+async def measure_join(harness, weights, server_chunk_rate, member_chunk_rate):
     """Return the chunks per second."""
     await asyncio.sleep(30)  # The third copies of the version would use the same links.
     version = await harness.cluster.router.call_leader(GetModelVersion())
@@ -47,7 +50,7 @@ async def measure_join(harness, server_chunk_rate, member_chunk_rate):
         start_time = harness.get_time()
         model = await model_copy.fetch_version(client._engine._router, None, version)
         seconds = harness.get_time() - start_time
-    np.testing.assert_allclose(model.tensors["weight"], WEIGHTS, atol=0.01)
+    np.testing.assert_allclose(model.tensors["weight"], weights, atol=0.01)
     return (
         sum(part.byte_count for part in (*version.anchor.slices, *version.differences))
         / CHUNK_BYTES
@@ -55,11 +58,14 @@ async def measure_join(harness, server_chunk_rate, member_chunk_rate):
     )
 
 
+@pytest.mark.parametrize("slice_count", [64])
 @simulate(aggregation=Aggregation.MEAN, shard_count=1, lease_seconds=30.0)
-async def test_a_join_is_not_limited_by_the_link_of_one_server(harness):
-    assert await measure_join(harness, server_chunk_rate=50, member_chunk_rate=1000) > 75
+async def test_a_join_is_not_limited_by_the_link_of_one_server(harness, weights):
+    """With fewer slices, the rate depends on which stores the seed gives the receipts of each slice."""
+    assert await measure_join(harness, weights, server_chunk_rate=50, member_chunk_rate=1000) > 75
 
 
+@pytest.mark.parametrize("slice_count", [16])
 @simulate(aggregation=Aggregation.MEAN, shard_count=1, lease_seconds=30.0)
-async def test_a_join_fills_a_slow_link_of_the_member(harness):
-    assert await measure_join(harness, server_chunk_rate=1000, member_chunk_rate=12) > 11
+async def test_a_join_fills_a_slow_link_of_the_member(harness, weights):
+    assert await measure_join(harness, weights, server_chunk_rate=1000, member_chunk_rate=12) > 11
