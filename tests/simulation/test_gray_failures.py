@@ -178,10 +178,22 @@ def test_packet_loss_stays_within_the_limits_with_another_seed(monkeypatch):
     test_no_claim_or_update_waits_three_seconds(lose_packets)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="K925: retransmissions have no bound; rare among seeds")
-def test_packet_loss_stays_within_the_limits_with_an_unlucky_seed(monkeypatch):
-    monkeypatch.setattr(check_scenario, "__defaults__", (19,))
-    test_no_claim_or_update_waits_three_seconds(lose_packets)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K925: retransmissions have no bound")
+def test_heavy_packet_loss_delays_no_update_for_three_seconds():
+    """With half of the packets lost, most seeds show the delay that is rare with a quarter."""
+
+    async def scenario(cluster):
+        async with Load(cluster) as load:
+            cluster.network.packet_loss[cluster.find_leader(LEDGER_GROUP).peer.name] = 0.5
+            await asyncio.sleep(6)
+            cluster.clear_faults()
+            await asyncio.sleep(2)
+        durations.append(load.longest_seconds["update"])
+
+    durations = []
+    for seed in range(12):
+        check_scenario(scenario, seed)
+        assert durations[seed] < 3
 
 
 @pytest.mark.parametrize("inject_fault", [pause_server, pause_zone, None])

@@ -1,6 +1,7 @@
 """The checker's rule against hoarding, on a slow member that has taken a fast mirror's claims over."""
 
 import asyncio
+import itertools
 
 import pytest
 
@@ -35,10 +36,10 @@ def test_checker_rejects_a_member_that_keeps_its_surplus(monkeypatch):
 
 
 def test_random_seed_with_unequal_mirrors_finds_a_member_that_keeps_its_surplus(monkeypatch):
-    """About three seeds in five with such mirrors find it, and any change of the timing reshuffles them."""
+    """Most seeds with such mirrors find it, but any change of the timing decides anew which of them do."""
     with monkeypatch.context() as patches:
         patches.setattr(Surplus, "is_release_due", lambda *_: False)
         seeds = (s for s in (17, 16, 34, 35, 54) if any("hoarded" in text for text in run_seed(s).failures))
-        seed = next(seeds, None)
-    assert seed is not None
-    assert run_seed(seed).failures == []
+        detecting_seeds = list(itertools.islice(seeds, 2))
+    assert len(detecting_seeds) == 2
+    assert run_seed(detecting_seeds[0]).failures == []

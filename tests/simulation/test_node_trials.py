@@ -213,11 +213,13 @@ def test_process_takes_a_defect_only_from_its_own_node():
     check_scenario(scenario, msgspec.structs.replace(SHAPE, node_count=3))
 
 
-_LONG_CYCLE = pytest.mark.xfail(raises=AssertionError, reason="K926: a trial fits between two pauses")
+K926_MARK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K926: a trial fits between two pauses"
+)
 
 
 @pytest.mark.parametrize(
-    ("pause_seconds", "run_seconds"), [(0.15, 0.1), (1.0, 0.3), pytest.param(2.0, 2.0, marks=_LONG_CYCLE)]
+    ("pause_seconds", "run_seconds"), [(0.15, 0.1), (1.0, 0.3), pytest.param(2.0, 2.0, marks=K926_MARK)]
 )
 def test_server_with_other_pauses_is_avoided(pause_seconds, run_seconds):
     async def scenario(cluster, _):
@@ -240,17 +242,17 @@ def test_link_of_one_megabit_delays_no_transfer_for_three_seconds():
     check_scenario(scenario, SHAPE)
 
 
-@pytest.mark.parametrize(
-    "fault",
-    [
-        "outage",
-        pytest.param(
-            "one megabit",
-            marks=pytest.mark.xfail(raises=AssertionError, reason="K927: the verdict crosses the slow link"),
-        ),
-    ],
+K927_MARK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K927: the verdict crosses the slow link"
 )
-def test_download_leaves_its_server_within_three_seconds(fault):
+
+
+@pytest.mark.parametrize(
+    ("fault", "seed_count"), [("outage", 1), pytest.param("one megabit", 16, marks=K927_MARK)]
+)
+def test_download_leaves_its_server_within_three_seconds(fault, seed_count):
+    """About half of the seeds show K927, and the first of them ends the test."""
+
     async def scenario(cluster, _):
         location, data = await write_slice(cluster, "server-1", 4 * MEBIBYTE)
         member = create_member_at(cluster, VICTIM)
@@ -265,8 +267,9 @@ def test_download_leaves_its_server_within_three_seconds(fault):
             cluster.clear_faults()
 
     durations = []
-    check_scenario(scenario, SHAPE)
-    assert durations[0] < 3
+    for seed in range(seed_count):
+        check_scenario(scenario, SHAPE, seed)
+        assert durations[seed] < 3
 
 
 @pytest.mark.parametrize(("other_rate", "is_slow"), [(200 * MEBIBYTE, False), (10 * MEBIBYTE, True)])

@@ -75,6 +75,9 @@ def test_most_leaders_must_agree_and_a_relapse_doubles_the_hold():
         assert not verdict.is_lagging(now + hold_seconds)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="K928: the trial and the handover wait in the same backlog")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K928: the trial and the handover wait in the same backlog"
+)
 def test_leader_with_a_tenth_of_its_cpu_stalls_no_claim_for_three_seconds():
-    assert measure_claims(FAULTS["cpu"], "ledger", 6).list_latencies(0).max() < 3
+    for seed in range(4):
+        assert measure_claims(FAULTS["cpu"], "ledger", 6, seed=seed).list_latencies(0).max() < 3

@@ -49,13 +49,13 @@ def import_servers():
     assert run_scenario(start_servers, 0, SHAPE).failures == []
 
 
-def check_scenario(scenario, shape):
+def check_scenario(scenario, shape, seed=0):
     async def run_with_member(cluster):
         await start_servers(cluster)
         await asyncio.sleep(5)  # The preferred leaders take over.
         await scenario(cluster, await ScriptedMember(cluster).open_session())
 
-    failures = run_scenario(run_with_member, 0, shape).failures
+    failures = run_scenario(run_with_member, seed, shape).failures
     assert not failures, failures[0]
 
 
