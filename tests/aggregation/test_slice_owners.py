@@ -23,15 +23,15 @@ def test_few_slices_move_besides_those_of_a_removed_aggregator(removed_name):
 
 @pytest.mark.parametrize("slice_count", [5, 81, 477])
 def test_only_the_slices_of_an_excluded_owner_move_and_they_return_only_when_allowed(slice_count):
-    homes = assign_owners(slice_count, NAMES)
-    first_name, second_name = sorted(set(homes))[:2]
-    owners = reassign_owners(homes, homes, NAMES - {first_name}, False)
-    assert [index for index in range(slice_count) if owners[index] != homes[index]] == [
-        index for index in range(slice_count) if homes[index] == first_name
+    default_owners = assign_owners(slice_count, NAMES)
+    first_name, second_name = sorted(set(default_owners))[:2]
+    owners = reassign_owners(default_owners, default_owners, NAMES - {first_name}, False)
+    assert [index for index in range(slice_count) if owners[index] != default_owners[index]] == [
+        index for index in range(slice_count) if default_owners[index] == first_name
     ]
     assert max(collections.Counter(owners).values()) == -(-slice_count // 8)
-    assert reassign_owners(homes, owners, NAMES, False) == owners
-    owners = reassign_owners(homes, owners, NAMES - {second_name}, False)
-    owners = reassign_owners(homes, owners, NAMES - {second_name}, True)
+    assert reassign_owners(default_owners, owners, NAMES, False) == owners
+    owners = reassign_owners(default_owners, owners, NAMES - {second_name}, False)
+    owners = reassign_owners(default_owners, owners, NAMES - {second_name}, True)
     assert max(collections.Counter(owners).values()) == -(-slice_count // 8)
-    assert reassign_owners(homes, owners, NAMES, True) == homes
+    assert reassign_owners(default_owners, owners, NAMES, True) == default_owners

@@ -32,7 +32,7 @@ def disk_bytes():
 
 
 @pytest.fixture(autouse=True)
-def give_each_store_a_small_disk(monkeypatch, disk_bytes):
+def limit_store_disks(monkeypatch, disk_bytes):
     def measure_free_space(storage):
         infos = [part.info for part in (*storage.index.blobs.values(), *storage.partial_uploads.values())]
         storage.free_byte_count = disk_bytes - sum(info.byte_count for info in infos)

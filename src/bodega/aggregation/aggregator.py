@@ -214,7 +214,7 @@ class Aggregator:
     async def _follow_role(self) -> None:
         """The successor continues a sliced version. A single slice is finished here, in competition."""
 
-        def has_news() -> bool:
+        def has_new_role_or_version() -> bool:
             version = self._newest_version.version if self._newest_version else -1
             return self._is_active or version != self._leased_model_version
 
@@ -230,7 +230,7 @@ class Aggregator:
                 term.result()
             while self._has_ledger_lease and not self._is_active:
                 await self._role_changed.wait_for_change()
-                if has_news():
+                if has_new_role_or_version():
                     break
 
     async def _wait_until_deposed(self) -> None:

@@ -29,24 +29,26 @@ def assign_owners(slice_count: int, names: frozenset[str]) -> tuple[str, ...]:
 
 @functools.lru_cache(maxsize=4)
 def reassign_owners(
-    homes: tuple[str, ...], previous: tuple[str, ...], candidates: frozenset[str], may_return: bool
+    default_owners: tuple[str, ...], previous: tuple[str, ...], candidates: frozenset[str], may_return: bool
 ) -> tuple[str, ...]:
     """Move only the slices whose `previous` owner is no candidate, and with `may_return` displaced ones.
 
-    `homes` is the result of `assign_owners` for all aggregators, so it does not change with their health.
+    `default_owners` is the result of `assign_owners` for all aggregators, so their health does not change it.
     """
     owners = {
-        index: home
-        for index, home in enumerate(homes)
-        if home in candidates and (may_return or home == previous[index])
+        index: default_owner
+        for index, default_owner in enumerate(default_owners)
+        if default_owner in candidates and (may_return or default_owner == previous[index])
     }
-    loads, max_load = collections.Counter(owners.values()), -(-len(homes) // len(candidates))
+    loads, max_load = collections.Counter(owners.values()), -(-len(default_owners) // len(candidates))
     for index, name in enumerate(previous):
         if index not in owners and name in candidates and (loads[name] < max_load or not may_return):
             owners[index] = name
             loads[name] += 1
-    for index in range(len(homes)):
+    for index in range(len(default_owners)):
         if index not in owners:
-            owners[index] = min(candidates, key=lambda name: (loads[name], name != homes[index], name))
+            owners[index] = min(
+                candidates, key=lambda name: (loads[name], name != default_owners[index], name)
+            )
             loads[owners[index]] += 1
-    return tuple(owners[index] for index in range(len(homes)))
+    return tuple(owners[index] for index in range(len(default_owners)))

@@ -109,7 +109,7 @@ class SliceScheduler:
     async def adopt_owners(self, base: ModelVersion | None, peers: list[str]) -> VersionAttempt | None:
         """Leave each slice where it is in memory, and return the attempt that most owners have worked on.
 
-        A peer that does not answer is assumed to hold its home slices, until it answers no ping either.
+        A peer that does not answer is assumed to hold its default slices, until it answers no ping either.
         """
         if self._slice_count == 1:
             return None
@@ -121,15 +121,22 @@ class SliceScheduler:
                 states[name] = await self._router.call_process(name, request, self._min_timeout_seconds / 2)
 
         await asyncio.gather(*map(fetch_state, peers))
-        homes = assign_owners(self._slice_count, frozenset([self._name, *peers]))
+        default_owners = assign_owners(self._slice_count, frozenset([self._name, *peers]))
         holders = {index: name for name in sorted(states) for index in states[name].slice_indexes}
         self._holders = [
-            home
-            if (index in states[home].slice_indexes if home in states else index not in holders)
+            default_owner
+            if (
+                index in states[default_owner].slice_indexes
+                if default_owner in states
+                else index not in holders
+            )
             else holders.get(index, _NO_HOLDER)
-            for index, home in enumerate(homes)
+            for index, default_owner in enumerate(default_owners)
         ]
-        self._owners = tuple(holder or home for holder, home in zip(self._holders, homes, strict=True))
+        self._owners = tuple(
+            holder or default_owner
+            for holder, default_owner in zip(self._holders, default_owners, strict=True)
+        )
         attempts = collections.Counter(
             states[name].attempt for name in sorted(states) if states[name].attempt
         )
@@ -192,7 +199,7 @@ class SliceScheduler:
         Without `may_return`, a slice that stays with a fast owner is not also given to another.
         """
         names, now = self._list_usable_names(peers), asyncio.get_running_loop().time()
-        homes, is_logged = (
+        default_owners, is_logged = (
             assign_owners(self._slice_count, frozenset([self._name, *peers])),
             base and base.is_logged,
         )
@@ -207,7 +214,9 @@ class SliceScheduler:
             if self._move_seconds < self._min_timeout_seconds or self._slow_ends.get(name, 0.0) > now:
                 self._mark_slow(name, now)
         candidates = frozenset([name for name in names if self._slow_ends.get(name, 0.0) <= now] or names)
-        owners = reassign_owners(homes, self._owners or homes, candidates, may_return and not is_logged)
+        owners = reassign_owners(
+            default_owners, self._owners or default_owners, candidates, may_return and not is_logged
+        )
         self._owners, self._holders = owners, self._holders or list(owners)
         assignment: dict[str, list[int]] = {name: [] for name in names}
         for index, holder in enumerate(self._holders):

@@ -132,7 +132,7 @@ class Notices:
         return (
             self.has_idle_watcher
             or bool(self._surplus_watchers)
-            or any(self._claims[shard].has_questions for shard in shards)
+            or any(self._claims[shard].has_open_claim_checks for shard in shards)
         )
 
     def list_surplus_sessions(self) -> tuple[int, ...]:

@@ -34,7 +34,7 @@ class WatchedClaims(Generic[WatcherT]):
         self._hint_position = 0
 
     @property
-    def has_questions(self) -> bool:
+    def has_open_claim_checks(self) -> bool:
         """Whether the next cursor may have claim ids to check or to demand."""
         return bool(self._unchecked_ids or self._pending_ids or self._demanded_ids)
 

@@ -43,7 +43,7 @@ _BACKOFF_RANGE_SECONDS = (0.25, 8.0)  # After a trial that the node has passed.
 _MANY_REPORTER_COUNT, _REPORT_WINDOW_SECONDS, _EARLY_TRIAL_INTERVAL_SECONDS = 3, 1.0, 30.0
 _HOLD_RANGE_SECONDS = (10.0, 60.0)
 _CONFIRMED_HOLD_RANGE_SECONDS = (35.0, 560.0)  # A fault that comes and goes moves the load only once.
-RELAPSE_SECONDS = 30.0  # A verdict this soon after the last one continues its episode.
+RELAPSE_SECONDS = 30.0  # A verdict this soon after the last one continues its series.
 _CONFIRMATION_TRIAL_COUNT = 2
 
 
@@ -60,7 +60,7 @@ def _may_be_slow(resource: Resource, value: float, reference_value: float | None
     return value < min(SUFFICIENT_VALUES[resource], (reference_value or math.inf) / ratio)
 
 
-class _Episode:
+class _VerdictSeries:
     """Verdicts that follow each other closely. Each return of the slowdown makes the next one last longer."""
 
     def __init__(self) -> None:
@@ -125,7 +125,7 @@ class SlowNodeCheck:
         self._has_many_reports = asyncio.Event()
         self._report_times: dict[str, float] = {}  # By node.
         self._next_early_time = -math.inf
-        self._episode = _Episode()
+        self._series = _VerdictSeries()
         self._references: dict[tuple[Resource, TrialLength], tuple[float, float]] = {}  # Time and value.
 
     def get_handlers(self) -> Handlers:
@@ -133,7 +133,7 @@ class SlowNodeCheck:
 
     def get_metrics(self) -> dict[str, float]:
         metrics: dict[str, float] = {"trials_total": self._trial_count}
-        if (slowdown := self._episode.slowdown) is not None:
+        if (slowdown := self._series.slowdown) is not None:
             metrics.update(zip(SLOWDOWN_METRICS[slowdown.resource], slowdown[1:], strict=True))
         return metrics
 
@@ -242,7 +242,7 @@ class SlowNodeCheck:
         if not _may_be_slow(resource, value, reference_value, ratio):
             return None
         needs_new_reference = is_first or (
-            self._episode.is_next_failure_named
+            self._series.is_next_failure_named
             and self._get_recent_reference(resource, length, _NAMING_REFERENCE_SECONDS) is None
         )
         if reference_value is None or needs_new_reference:
@@ -308,16 +308,16 @@ class SlowNodeCheck:
         return value
 
     async def _avoid_node_while_slow(self, slowdown: Slowdown) -> None:
-        if self._loop.time() > self._episode.end_time + RELAPSE_SECONDS:
-            self._episode = _Episode()
-        episode, resource = self._episode, slowdown.resource
-        episode.record_verdict(self._loop.time(), slowdown)
+        if self._loop.time() > self._series.end_time + RELAPSE_SECONDS:
+            self._series = _VerdictSeries()
+        series, resource = self._series, slowdown.resource
+        series.record_verdict(self._loop.time(), slowdown)
         self._send_hold()
         try:
-            async with asyncio.timeout_at(episode.end_time) as hold:
+            async with asyncio.timeout_at(series.end_time) as hold:
                 while True:
                     await asyncio.sleep(
-                        _CONFIRMED_INTERVAL_SECONDS if episode.is_settled else _TRIAL_INTERVAL_SECONDS
+                        _CONFIRMED_INTERVAL_SECONDS if series.is_settled else _TRIAL_INTERVAL_SECONDS
                     )
                     try:
                         result = await self._repeat_trials(resource)
@@ -325,14 +325,14 @@ class SlowNodeCheck:
                         logger.debug("a trial has no result: %s", error)
                         continue
                     if result is None:
-                        episode.record_pass()
+                        series.record_pass()
                     else:
                         resource = result.resource
-                        episode.record_failure(self._loop.time(), result)
-                        hold.reschedule(episode.end_time)
+                        series.record_failure(self._loop.time(), result)
+                        hold.reschedule(series.end_time)
                         self._send_hold()
         except TimeoutError:
-            episode.slowdown = None
+            series.slowdown = None
 
     async def _repeat_trials(self, last_resource: Resource) -> Slowdown | None:
         """Without its load, a node may show its fault in another resource: a narrow link has no queue."""
@@ -347,7 +347,7 @@ class SlowNodeCheck:
         return None
 
     def _send_hold(self) -> None:
-        request = AvoidNode(self._episode.end_time - self._loop.time())
+        request = AvoidNode(self._series.end_time - self._loop.time())
         for name, process in self._router.topology.processes.items():
             if process.node == self._node:
                 self._router.send_unawaited_call(name, request)

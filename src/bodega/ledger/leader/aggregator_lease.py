@@ -34,14 +34,14 @@ class AggregatorLease:
         loop = asyncio.get_running_loop()
         deadline = loop.time() + request.wait_seconds
         if self._holder is None and request.is_incumbent:
-            self._grant(request.name)
+            self._grant_lease(request.name)
         if self._holder == request.name:
-            self._renew(request)
+            self._renew_lease(request)
         self._candidates.append(request)
         try:
             while True:
                 if self._holder != request.name and loop.time() >= self._get_expiry_time(request):
-                    self._grant(self._choose_successor(self._candidates))
+                    self._grant_lease(self._choose_successor(self._candidates))
                 if (self._holder == request.name) != request.is_incumbent or loop.time() >= deadline:
                     return self._holder
                 holder = self._holder
@@ -53,7 +53,7 @@ class AggregatorLease:
         finally:
             self._candidates.remove(request)
 
-    def _renew(self, request: AcquireAggregatorLease) -> None:
+    def _renew_lease(self, request: AcquireAggregatorLease) -> None:
         self._renewal_time = now = asyncio.get_running_loop().time()
         if now - self._grant_time >= _STABLE_SECONDS:
             self._previous_holders.clear()
@@ -61,9 +61,9 @@ class AggregatorLease:
         if not (request.is_stalled and now - self._grant_time >= self._get_duration_seconds(request)):
             candidates = [other for other in candidates if request.is_resigning and not other.has_defect]
         if candidates:
-            self._grant(self._choose_successor(candidates))
+            self._grant_lease(self._choose_successor(candidates))
 
-    def _grant(self, name: str) -> None:
+    def _grant_lease(self, name: str) -> None:
         if self._holder not in (None, name):
             self._previous_holders.append(self._holder)
         self._holder = name
