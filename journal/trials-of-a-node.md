@@ -22,7 +22,7 @@ They come from the servers' logs of that run, and from `bodega bench --scenario 
 
 - A link is measured to three peers at once, so the sum is the node's own limit, whatever two neighbours do.
 - The stalls of small calls are one measure for loss in either direction, queues, pauses and a single slow process. The CPU time of both ends is subtracted, so a busy process has none.
-- The other traffic of the store's disk and the machine's link is added to a trial's rate. Without that, a run of 8 billion parameters on 72 servers had 158 verdicts of the old trials in 23 minutes and no injected fault, 114 of them on disks. The sum has been tested only in the simulator and for real slowdowns, not in such a run.
+- The other traffic of the node's disk and the machine's link is added to a trial's rate. Without that, a run of 8 billion parameters on 72 servers had 158 verdicts of the old trials in 23 minutes and no injected fault, 114 of them on disks. The sum has been tested only in the simulator and for real slowdowns, not in such a run.
 - One node has one verdict. Each return of a confirmed slowdown doubles its hold, and quadruples the passes that clear its name.
 - A trial involves four peers and three references. Nothing runs without a symptom, so 100 servers cost no more per node than nine. No test depends on the size of the model.
 
@@ -74,6 +74,21 @@ No healthy server was named, and no check failed. A steadily slow server that wa
 | 25% loss at the ledger's leader: median of 60 seeds' longest wait; seeds over 3 s | 1.43 s; 2 | 1.61 s; 2 |
 | A leader with a tenth of its CPU: longest claim, for the ledger and a shard | 2.7 s in an earlier run | 4.1 and 3.1 s |
 
+## False verdicts
+
+A second set of faults slowed every server, or kept one busy with its own work.
+
+| Finding | Cause | Change |
+|---|---|---|
+| Beside three saturated processes, the CPU's trial measured 0.7 of three cores and 1.0 to 1.4 of four, which suffices for a verdict. | Each process has its own session, so the kernel's autogroups give all four threads of the trial the share of one process. | The CPU time of all of the node's processes counts: 3.0 and 4.0 cores. The disk's counters likewise include the registries. Both were measured alone, and not in a loaded cluster. |
+| A healthy server got a verdict for a delay while nine started on four cores. | Inferred: a wait for a core counted as a stall. | The run queue's time is subtracted too, so only the CPU's trial judges it. |
+| With all nine links at 16 Mbit/s for 3 s of every 6, four servers were avoided in 25 s, and `status` named two. | A node measured during a burst, and its references after it. Later trials reused that reference for 60 s. | The node measures its link again after the references, and is named only with a reference of the last 3 s. The next run had no verdict. |
+| Equally slow links repeated a read in 12 of 120 seeds. | A cache fill asks for a whole chunk, so a last chunk of one byte counted as 1 MiB, and its store seemed up to 30 times faster. | Such a reply is no sample: 3 of 120. Ending the repetition after 1 s whenever another store has had work changed no seed. |
+| The bytes that a gateway relays counted twice for its link. | The link's counters include them. The simulator had no such counters, and hid it. | `GetRelayedByteCount` is deleted, and simulated links count their bytes. |
+
+With these changes, one run each on four cores named a capped link after 13 s, a link of 1 Mbit/s after 13 s, a paused gateway after 11 s and a capped disk after 9 s. Three runs named a tenth of a core after 6 to 10 s.
+On 24 simulated servers, none was avoided when all had packet loss, pauses, or bursts on their disks or links.
+
 ## Misses
 
 - **The onset.** The logs had a verdict 2 to 6 s after a fault: a symptom, the backoff, a screening of 0.5 s, the trial and its references. A dead server is left after 1 s, so a p99 that includes the onset misses the goal of 1.5 times for a capped link, pauses and a lack of CPU. Only a member that races two gateways could match that.
@@ -83,4 +98,6 @@ No healthy server was named, and no check failed. A steadily slow server that wa
 - **Heavy loss (K925).** In the two traced seeds, the verdict came after 1.5 and 2.1 s, and the wait still exceeded 3 s, as in [K517](k517-packet-loss-tail.md).
 - **One core of eight** measured 0.99 cores against 3.8, which suffices for a verdict, but was not run as a fault. If it is a quota and not an affinity, the screening's 20 ms fit into one period and pass.
 - **A passed trial costs more.** Nine trials on an idle cluster took 0.07 to 0.6 CPU-seconds each, in four noisy measurements on a busy machine, against 0.04 and 0.27 before. Their rate at full size is not measured.
-- **Trials on equally full links** cause or accompany one repeated transfer in an eighth of the seeds, as before. Letting a reference use two peers instead of three did not change that share.
+- **Trials on equally full links** still cause a repeated read in 3 of 120 seeds. With every link at 4 MiB/s, a seed with 60 measurements had a mean transfer of 1.6 s, and one with none 0.9 s.
+- **Two lossy neighbours (K980)** caused a verdict on the third server of their zone in 3 of 5 simulated runs. Leaving the screening's peer out of the second measurement should acquit it. That was not tried, because a loss of 5% would then have to show in the few calls to distant peers.
+- **A start on four shared cores** still had one verdict on a link, for 10 s, in one of two runs.

@@ -16,6 +16,7 @@ from bodega.transport.blobs import download_blob
 from tests.simulation.test_gray_failures import list_defective_nodes
 from tests.simulation.test_slow_stores import (
     MEBIBYTE,
+    SHAPE_WITHOUT_TRIALS,
     VICTIM,
     get_router,
     get_store_metrics,
@@ -322,3 +323,39 @@ def test_load_on_all_links_names_no_server_that_is_still_avoided():
             await asyncio.sleep(0.5)
 
     check_scenario(scenario, msgspec.structs.replace(SHAPE, node_count=3))
+
+
+@pytest.mark.parametrize(
+    "lossy_nodes",
+    [
+        [VICTIM],
+        pytest.param(
+            [NEIGHBOUR, VICTIM],
+            marks=pytest.mark.xfail(raises=AssertionError, reason="K980: only the worst peer is discounted"),
+        ),
+    ],
+    ids=["one", "two"],
+)
+def test_lossy_neighbours_cause_no_verdict(lossy_nodes):
+    async def scenario(cluster, _):
+        cluster.network.packet_loss.update(dict.fromkeys(lossy_nodes, 0.1))
+        await start_trial(cluster, "server-3")
+        await asyncio.sleep(3)
+        assert "server-3" not in list_defective_nodes(cluster)
+
+    check_scenario(scenario, SHAPE)
+
+
+_NO_TRIALS = pytest.mark.xfail(raises=AssertionError, reason="K981: trials need cluster version 6")
+
+
+@pytest.mark.parametrize(
+    "shape", [SHAPE, pytest.param(SHAPE_WITHOUT_TRIALS, marks=_NO_TRIALS)], ids=["6", "5"]
+)
+def test_server_with_heavy_packet_loss_is_avoided_at_cluster_version(shape):
+    async def scenario(cluster, _):
+        cluster.network.packet_loss[VICTIM] = 0.2
+        async with run_transfers(cluster):
+            await cluster.wait_until(lambda: list_defective_nodes(cluster) == [VICTIM], 8)
+
+    check_scenario(scenario, shape)
