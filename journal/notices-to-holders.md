@@ -101,6 +101,9 @@ A gateway wakes its members in stages of 1, 8 and then at least 32, half a secon
 The list of freed tags no longer overflows. A freed tag takes the 16 B that it took in its claim, and stays for at least a minute. That deleted the Bloom filter, its download and the client's lookups, and with them K83:
 `benchmarks/large_takeover.py` took over beside a Python trainer in 2.7 s after 2 million claims had expired on each shard (one run), where it had taken 26 to 35 s.
 
+**That has a cost on disk, which is open as K960.** On disks of 1.5 GiB, 52 sessions that each freed 480,000 tags left a file of 365 MiB, which took the stores below their reserve of 1 GiB. No upload was accepted in the next 270 s; 0.6.0 finishes that load.
+The retention's clock advances only with ledger events, so that an outage does not count, and dropped tags make no checkpoint due. A fix needs both a clock that runs while the shard serves, and that checkpoint.
+
 A member that is revoked and added again has a new number. Its saved record states would have kept it from registering, and so from getting notices; they now include the number.
 
 ## Distributions that it handles badly

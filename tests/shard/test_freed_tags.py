@@ -278,3 +278,19 @@ def test_member_of_the_previous_release_gets_an_empty_overflow_filter(tmp_path):
         assert (await harness.send_request(ReadOverflowFilter(0, 0), OTHER_MEMBER)).data == b""
 
     run_scenario(tmp_path, read_filter)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K960: only a checkpoint shrinks the file")
+def test_checkpoint_is_due_once_the_saved_expiries_are_dropped(tmp_path, monkeypatch):
+    async def scenario(harness):
+        await free_shared_tags(harness, range(1000))
+        await harness.leader.save_checkpoint()
+        monkeypatch.setattr(expiry_log, "_MIN_RETENTION_SECONDS", 0.0)
+        log = harness.leader._storage.expiry_log
+        log.record_events([], log.stop_position)
+        if log.expiries or (harness.leader._storage._directory / EXPIRIES_FILE_NAME).stat().st_size < 16_000:
+            pytest.fail("the freed tags must be in the file only")
+        assert harness.leader.is_checkpoint_due(0)
+
+    settings = {"max_retained_freed_tags": 0, "checkpoint_log_bytes": 1000, "idle_checkpoint_seconds": 0.0}
+    run_scenario(tmp_path, scenario, **settings)
