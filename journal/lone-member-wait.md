@@ -31,7 +31,14 @@ The first download of a run took 0.22 s, and the later ones twice that. They als
 - **A member that waits for its own update writes the pending step meanwhile.** It is idle then, and the write is shorter than the version. Whatever is left when the version arrives, the download writes as before.
 - **The full comparison of a delta with the weights uses the codec's threads,** and copies no F32 piece.
 
-**Neither has been timed on an idle machine.** By the timeline, the first should save up to 0.2 s of the download at 168 million, and the second most of the 0.7 s that the second submission adds.
+| Seconds at 168 million, three alternating runs of six tasks on 32 idle cores | Before, d2cb6c87 | After, 19ca7b4a |
+|---|---|---|
+| The download of tasks 2 to 6, which the first change affects | 0.36-0.55 | 0.19-0.31 |
+| The second submission, which the second change affects | 0.99-1.21 | 0.55-0.66 |
+| The wait: median (range) | 1.68 (1.26-3.33) | 1.26 (1.09-2.40) |
+| The same without each commit's first run, in which the machine's memory was new | 1.48 (1.26-2.34) | 1.27 (1.09-1.60) |
+
+**With the changes, 15 of 18 tasks met the goal of 1.5 s.** The billion was not run again.
 Without them, the typical task met the goal of 1.5 s or missed it by 0.03 s once the machine's memory was in use, and the machine's first run, every fifth task and the second one missed it. One task of three met the goal of 8 s.
 
 ## The export

@@ -111,7 +111,7 @@ One application would need the write during the load, which is 16 GB while the t
 | `member_model.py --parameters 134217728 --tasks 7`: a download | 2.28-2.71 | 2.06-2.24 |
 | Members in `bodega bench --scenario model --sessions 300 --active-members 8 --rounds 0 --duration 6` | 7.5-8.2 | 7.1-7.8 |
 
-**That is about 5%, with overlapping ranges, against a regression of 15%.** The run on 32 idle cores was not repeated; before the change it gave 17.2-17.8 with `--sessions 1100`.
+**That is about 5%, with overlapping ranges, against a regression of 15%.** On 32 idle cores with `--sessions 1100`, three alternating runs gave 17.9-18.1 at 660249ef and 15.4, 16.5 and 16.5 at ad79312d, which has other changes too. That is 8% less, and still above the 14.5-15.6 that a447d977 took before the regression, on another machine.
 I had expected smaller pieces to speed up the load. From 2¹⁶ to 2²⁰ values it took 1.08 to 1.24, without a trend: 0.34 for the step, 0.48 to decode and 0.22 for the squares.
 So the load is within a fifth of its three kernels, which take 0.8 on cached data. What remains of the regression is the load itself, which a private mapping made free for members that never touch their weights.
 

@@ -68,3 +68,15 @@ is divided by fewer parameters, and the members' extra passes over memory compet
 | `--sessions 16 --parameters 20000000`, with registries | 8 | 10.0: stores 5.5, aggregators 2.9, registries 1.4 | About 1.1 | Updates are not sampled, and a version follows every seventh. Servers exchange 6.8 bytes per uploaded byte, half of them versions, and hash and write most of those. |
 
 The limit counts 0.25 CPU-ms per MB at each server's end of a transfer, and no hashing, disk or folding. Both rows are single runs, and after a later change of the checkpoints, two on three cores [took 8.5 and 8.6](../docs/performance/updates.md#the-whole-cycle) for the second. 32 loaded cores have always cost more than these four.
+
+## On 32 idle cores
+
+`bodega bench --scenario model` at 660249ef and at the later ad79312d, in turn on one otherwise idle machine. No run had a wrong answer.
+
+| CPU-ms per million parameters | 660249ef | ad79312d |
+|---|---|---|
+| `--duration 20`, without the registries | 2.58, in one run | 2.50, 2.56 and 2.53 |
+| Its stores; gateways; aggregators; registries | 1.68; 0.44; 0.46; 0.88 | 1.65-1.67; 0.38-0.41; 0.46-0.48; 0.85-0.91 |
+| `--sessions 1100 --rounds 0 --duration 6`, without the registries | 3.72, 3.50 and 3.23 | 3.21, 3.46 and 3.69 |
+
+**These runs show no gain, and the goal of 1.5 is still missed.** On another machine of the same type, 660249ef took 2.96-3.06 for the first row. So the lower figure in the manual comes from the machine, and not from the code.

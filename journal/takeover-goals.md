@@ -18,8 +18,8 @@ The five loads from `large-kill` to `holders-2000` ran once each, on 26 of those
 | The index: under 34 B per tag and replica | 29.5-30.2 B with a third shared, in part calculated | Exceeded from 1.6 holders per tag, since each takes 9.4 B |
 | A slow mirror: 220 s | [183-185 s](moving-claims.md#measured) | |
 | Equal mirrors: 150 s | 140-146 s | |
-| `waiters`: under 0.5 server cores | 0.39 for the whole cluster, in one run of 2,000 waiters with 2,000 records each, on four cores of a busy host | A run with 50,000 records each was stopped after 144 s, before its end. |
-| `stale`: a million records skipped per second, 80 ms away | 1.07 and 1.12 million, on three cores of a busy host | Three runs on six cores gave no figure within their 80 s. |
+| `waiters`: under 0.5 server cores | 0.39 for the whole cluster, in one run of 2,000 waiters with 2,000 records each, on four cores of a busy host | **Not measured with 50,000 records each:** one run was stopped after 144 s, and one on 32 idle cores after 330 s, both before their end. |
+| `stale`: a million records skipped per second, 80 ms away | 1.08 million in one run, which took 89 s; 1.07 and 1.12 million on three cores of a busy host | Three runs on six cores gave no figure within their 80 s. |
 | A join of 50 million against an index on disk: twice its reads | [1.7 times](registration-sweep.md#a-sweep-waited-for-members-that-never-came) for three joins of 9 million through a failover. [One of 20 million](large-join.md), with 180 ms per request, took 10-14 s on six cores, and 22 s through a failover on four cores of a busy host. Its 4 million hits would take 25 s as separate reads; sweeps share them. | Not run with 50 million |
 | The whole job: twice its limit | **2.7 times** | 18.3 s. The members' CPU time is [spread over many small parts](where-the-time-goes.md#the-members-cpu-time), and a quarter of the cores wait for verdicts. |
 | A default shard count for four times the servers, if it costs under 10% | **[Not adopted](shard-count.md): 14%** | Each claim goes to one shard. `node add` and `init` have their messages. |
