@@ -49,3 +49,39 @@ That leaves 16.1 GB for versions and 6.8 GB for updates, of which the log gets a
 - The stores of a host estimate its usage from their own. One that held more than the others reserved too little, and a test with five stores on one disk stalled. No reserve is now below the share.
 
 With five members and a zone down, the versions stop, as calculated. They continue when it returns, and no update is lost. With 24 stores, 192 slices and 145 bytes per parameter, all 15 versions of a segment were logged.
+
+## After an outage
+
+**Problem (K950).** The start check assumed even shares. A checkpoint that was written while one of three stores was down lay wholly on the other two. They then lacked their reserve,
+and only a checkpoint with a new update could have moved the copies. An outage of 20 s stopped the run for ever.
+
+**The rule.** Every publication must leave a quorum of stores that accepts an update.
+
+| Change | Why |
+|---|---|
+| On several hosts, a run starts only if a quorum of stores has its whole quota, and the sum covers the state of many members. | With three or five stores, the quota is a whole copy, or 35 bytes per parameter. No placement can then exceed it. |
+| An undersized store takes at most the fraction of a version of which it could keep all retained ones, and at least its share. | With zones, six stores could otherwise take half of a checkpoint each. The ledger counts only that room, so versions stay logged. |
+| A store above its share gives up as much of its reserve as two updates need. | The last blob may exceed the limit, and the stores below their shares reserve the difference. |
+| A disk is also undersized while its copies displace the reserve for an outage. | By calculation, the same stall existed just above the threshold. |
+| When a slice finds no room for 10 s, the ledger tells all stores to withdraw that attempt. | See below. |
+
+| Option | Verdict |
+|---|---|
+| Move copies to the returned store | Not built. A publication fixes its receipt stores, so each move would need a log entry. |
+| No minimum reserve for a store above its quota | Rejected. The returned zone would have all the room, and a quorum needs two zones. |
+| Refuse every shape that cannot checkpoint without a zone | Rejected. That excludes 8 billion parameters on 51 servers. |
+
+**What failed.** The sweep killed a zone of nine simulated stores for 20 s, with three members and disks of 12 to 13.5 bytes per parameter.
+
+- With only the limit, 2 of 16 runs stalled. In one, the checkpoint was retried without end. Each store withdrew its slices at its own time, and a trace of a similar run showed up to six copies of a blob. Withdrawing together ended that stall.
+- In the other, six stores were up to one blob above their shares, and the rest formed no quorum. That led to the smaller reserve.
+- Then 2 of 24 runs stalled, both at 12 bytes, which is the quota without any slack: indivisible blobs found no packing. The start check now demands the room of one more blob, or 12.9 bytes.
+- Then 72 of 72 runs with three, five and nine stores passed, but 3 of 48 further ones stalled, all at 12.9 bytes. The limit kept nearly empty stores from taking what the fullest ones could not. It is now lifted for a version that was blocked while all stores were up.
+
+Those three seeds then passed, and so did all 22 runs of another sweep at 12.9 bytes that had finished at its timeout.
+That is evidence and no proof: with zones, the placement is greedy, and a failed attempt is repeated.
+
+**Cost.** Three or five disks need 35 bytes per parameter instead of 22 or 24. 96 servers need 14 GB each at the start instead of 11.5, and 48 need 22.5 GB.
+
+**Shared disks (K951).** A store estimates its host's capacity from its own bytes. With more than the mean, it took an undersized disk for a large one. Once two of three did, the ledger retained a third checkpoint, and all refused updates.
+A disk now becomes large enough only if the free space and the store's own bytes prove it.

@@ -1,12 +1,16 @@
 """A run on disks that have room for two versions, but not for four and a reserve for an outage."""
 
 import asyncio
+import hashlib
+import re
 
 import numpy as np
 import pytest
 
 from bodega.aggregation import aggregator
 from bodega.client.models.model_export import export_model, list_retained_versions
+from bodega.protocol.blobs import format_model_blob_name
+from bodega.protocol.errors import RequestRefusedError
 from bodega.protocol.ledger_messages import EnableFeature, GetModelVersion, ListModelVersions
 from bodega.protocol.model import slices
 from bodega.protocol.run.features import LOGGED_VERSIONS
@@ -14,6 +18,7 @@ from bodega.protocol.run.manifest import Aggregation, Encoding
 from bodega.protocol.tensors import encode_tensors
 from bodega.protocol.topology import ProcessInfo
 from bodega.simulation.deterministic import cluster
+from bodega.store.blob_format import BlobInfo
 from bodega.store.blob_storage import BlobStorage
 from tests.client.simulated import create_texts, simulate
 from tests.client.test_difference_downloads import list_services
@@ -108,31 +113,89 @@ async def test_the_run_ends_with_every_update_after_a_zone_has_returned(harness,
     assert (await export_model(router, tmp_path / "model.safetensors", {})).update_count == 5 * TASK_COUNT
 
 
-K950_MARK = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K950: nothing moves a checkpoint's copies to a returned store"
-)
+# The number of nodes and zones, the nodes that fail, and the bytes per parameter that each disk needs.
+SHAPES = {"three": (3, 1, [2], 34.8), "five": (5, 1, [3, 4], 34.8), "nine": (9, 3, [2, 5, 8], 12.9)}
 
 
-@pytest.mark.parametrize(
-    "disk_bytes", [36 * PARAMETER_COUNT, pytest.param(32 * PARAMETER_COUNT, marks=K950_MARK)]
-)
-@simulate(aggregation=Aggregation.MEAN, shard_count=1, settings={"store": {"min_free_bytes": 0}})
-async def test_the_run_continues_after_one_of_three_stores_has_returned(harness, monkeypatch, disk_bytes):
+def run_shape(shape, scenario):
+    node_count, zone_count, _, _ = SHAPES[shape]
+    options = {"node_count": node_count, "zone_count": zone_count, "shard_count": 1}
+    simulate(aggregation=Aggregation.MEAN, settings={"store": {"min_free_bytes": 0}}, **options)(scenario)()
+
+
+def list_shape_cases(extra_bytes_per_parameter):
+    return [
+        (shape, round((values[-1] + extra_bytes_per_parameter) * PARAMETER_COUNT))
+        for shape, values in SHAPES.items()
+    ]
+
+
+@pytest.mark.parametrize(("shape", "disk_bytes"), list_shape_cases(-0.4))
+def test_a_run_does_not_start_on_disks_that_an_outage_could_block(shape, disk_bytes, caplog):
+    async def scenario(harness):
+        assert await harness.cluster.router.call_leader(GetModelVersion()) is None
+        aggregators = list_services(harness, "aggregator")
+        assert max(service.get_metrics()["missing_disk_bytes"] for service in aggregators) > 0
+        assert re.search(r"; [1-9] stores lack up to", caplog.text)
+
+    run_shape(shape, scenario)
+
+
+@pytest.mark.parametrize(("shape", "disk_bytes"), list_shape_cases(0))
+def test_the_smallest_disks_continue_after_an_outage(shape, disk_bytes, monkeypatch, tmp_path):
     monkeypatch.setattr(aggregator, "MAX_LOGGED_VERSION_COUNT", 3)
-    simulated, router = harness.cluster, harness.cluster.router
-    await router.call_leader(EnableFeature(LOGGED_VERSIONS))
-    members = [asyncio.create_task(train_member(harness, f"member {index}", 6)) for index in range(5)]
-    await router.call_leader(GetModelVersion(10, 30.0))
-    for server in simulated.get_node_servers(simulated.nodes[2]):
-        server.kill()
+
+    async def scenario(harness):
+        simulated, router = harness.cluster, harness.cluster.router
+        await router.call_leader(EnableFeature(LOGGED_VERSIONS))
+        members = asyncio.gather(*(train_member(harness, f"member {index}", 7, 4.0) for index in range(3)))
+        await router.call_leader(GetModelVersion(6, 30.0))
+        for index in SHAPES[shape][2]:
+            for server in simulated.get_node_servers(simulated.nodes[index]):
+                server.kill()
+        await asyncio.sleep(20)
+        simulated.clear_faults()
+        await members
+        assert (await export_model(router, tmp_path / "model.safetensors", {})).update_count == 21
+        for model in await list_retained_versions(router):  # An export verifies the digests.
+            await export_model(router, tmp_path / "model.safetensors", {}, model.version)
+
+    run_shape(shape, scenario)
+
+
+def create_next_slice(index):
+    data = bytes([index]) * SLICE_BYTES
+    digest = hashlib.sha256(data).digest()
+    return BlobInfo(format_model_blob_name(1, digest), digest, len(data), None, 0, 0), data
+
+
+@simulate_small_disks
+async def test_a_store_refuses_more_of_a_version_than_it_could_retain(harness):
+    store = list_services(harness, "store")[0]
+    for index in range(13):  # These are 39% of a version, and the disk has room for more than half.
+        info, data = create_next_slice(index)
+        store._admission.admit_blob(info, is_replica=False)
+        await store._storage.write_chunk(info, 0, data, 0, None)
+    with pytest.raises(RequestRefusedError, match="would leave no reserve"):
+        store._admission.admit_blob(create_next_slice(13)[0], is_replica=False)
+
+
+@pytest.mark.parametrize("is_outage", [False, True])
+@simulate_small_disks
+async def test_all_stores_withdraw_an_attempt_that_found_no_room(harness, is_outage):
+    if is_outage:
+        kill_last_zone(harness.cluster)
+    nodes = [node for index, node in enumerate(harness.cluster.nodes) if not is_outage or index % 3 != 2]
+    stores = [harness.cluster.servers[f"{node}-store"].server.service for node in nodes]
+    info, data = create_next_slice(0)
+    for store in stores:
+        await store._storage.write_chunk(info, 0, data, 0, None)
     await asyncio.sleep(10)
-    simulated.clear_faults()
-    finished_members, stalled_members = await asyncio.wait(members, timeout=40)
-    for member in stalled_members:
-        member.cancel()
-    await asyncio.wait(members)
-    await asyncio.gather(*finished_members)
-    assert not stalled_members
+    assert all(info.key in store._storage.index.blobs for store in stores)
+    now = asyncio.get_running_loop().time()
+    stores[0]._admission.slice_refusal_times[create_next_slice(1)[0].key] = now - 10, now
+    await harness.cluster.wait_until(lambda: all(info.key not in s._storage.index.blobs for s in stores), 5)
+    assert all(store._collector.is_version_limit_lifted != is_outage for store in stores)
 
 
 # Only the larger disks can hold a checkpoint without a zone.

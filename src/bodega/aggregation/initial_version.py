@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import statistics
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -13,7 +14,7 @@ from bodega.protocol.limits import MIN_UNDERSIZED_RETAINED_COUNT
 from bodega.protocol.model.aggregator_messages import FoldedSlice, FoldSlice, ListInitialSlices
 from bodega.protocol.model.blob_sizes import estimate_retained_bytes
 from bodega.protocol.process_messages import GetProcessStatus
-from bodega.protocol.topology import ProcessRole
+from bodega.protocol.topology import ProcessRole, Topology
 from bodega.transport.service import ServiceContext
 
 logger = logging.getLogger(__name__)
@@ -27,6 +28,7 @@ class _StoreSpace(NamedTuple):
     byte_count: float  # For the versions that stay.
     spare_byte_count: float
     is_undersized: bool
+    missing_quota_bytes: float
 
 
 class DiskSpaceCheck:
@@ -50,9 +52,13 @@ class DiskSpaceCheck:
             MIN_UNDERSIZED_RETAINED_COUNT
         )
         min_bytes = max_bytes - topology.blob_quorum_size * self._retained_bytes.state
-        if byte_count < min_bytes:  # A store must first get its own reserve.
+        # Only on one host is the space independent of where an outage has put the copies.
+        has_many_hosts = len({topology.processes[store].machine_host for store in topology.active_stores}) > 1
+        required_bytes = max_bytes if has_many_hosts else min_bytes
+        if byte_count < required_bytes:  # A store must first get its own reserve.
             byte_count = scale * sum(space.byte_count for space in spaces)
-        self.missing_byte_count = max(0, round(min_bytes - byte_count))
+        quota_bytes = _count_missing_quota_bytes(topology, replies) if has_many_hosts else 0
+        self.missing_byte_count = round(max(0, required_bytes - byte_count, quota_bytes))
         if not any(space.spare_byte_count >= 0 for space in spaces):  # No store would accept an update.
             missing_byte_count = -scale * sum(space.spare_byte_count for space in spaces)
             self.missing_byte_count = max(self.missing_byte_count, round(missing_byte_count))
@@ -65,13 +71,16 @@ class DiskSpaceCheck:
             logger.log(
                 log_level,
                 "the %d stores have %.1f GB beyond their shares of the next version, and %d copies of two "
-                "versions need %.1f GB with one member, or %.1f GB with many; %d stores have no room for "
-                "four versions and a reserve for an outage (docs/capacity.md#disk); add disk space or nodes",
+                "versions need %.1f GB with one member, or %.1f GB with many; %d stores lack up to %.1f GB "
+                "each for their shares of those, and %d have no room for four versions and a reserve for an "
+                "outage (docs/capacity.md#disk); add disk space or nodes",
                 len(replies),
                 byte_count / 1e9,
                 topology.blob_quorum_size,
                 min_bytes / 1e9,
                 max_bytes / 1e9,
+                sum(space.missing_quota_bytes > 0 for space in spaces),
+                max(space.missing_quota_bytes for space in spaces) / 1e9,
                 undersized_count,
             )
         return not self.missing_byte_count
@@ -86,8 +95,22 @@ class DiskSpaceCheck:
                     metrics["version_disk_bytes"] / store_count + metrics["stored_bytes"],
                     metrics["spare_disk_bytes"] / store_count + metrics["stored_bytes"],
                     bool(metrics["is_undersized"]),
+                    metrics["missing_quota_bytes"] / store_count,
                 )
         return None
+
+
+def _count_missing_quota_bytes(topology: Topology, spaces: list[_StoreSpace | None]) -> float:
+    """Return the bytes to add until a quorum of stores can keep their shares, and so accept updates."""
+    mean_bytes = statistics.fmean(space.missing_quota_bytes for space in spaces if space)
+    byte_counts = [space.missing_quota_bytes if space else mean_bytes for space in spaces]
+    stores, total_bytes = [], 0.0
+    for byte_count, store in sorted(zip(byte_counts, topology.active_stores, strict=True)):
+        stores.append(store)
+        total_bytes += byte_count
+        if topology.is_blob_quorum(stores):
+            break
+    return total_bytes
 
 
 class ShareUploader:

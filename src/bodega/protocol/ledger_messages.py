@@ -571,6 +571,8 @@ class BlobRetention(msgspec.Struct):
     mark: HistoryMark = START_MARK  # The end of the prefix.
     challenge: bytes = b""  # For the store's next request.
     optional_buffer_names: tuple[str, ...] | None = None  # See RaiseClusterVersion.
+    is_attempt_abandoned: bool = False  # The store then withdraws its slices of the next version.
+    lifts_version_limit: bool = False  # An undersized store then takes as many slices as fit.
 
 
 class GetBlobRetention(LedgerRequest[BlobRetention]):
@@ -596,6 +598,7 @@ class GetBlobRetention(LedgerRequest[BlobRetention]):
     is_undersized: bool = False  # See store/space_limits.py.
     is_log_full: bool = False  # The logged updates take more space than is left for new ones.
     version_free_byte_count: Count = 0  # This store's room for the next version, with what it has of that.
+    has_blocked_publication: bool = False  # It has withdrawn its slices, since one found no store with room.
 
 
 class GetSessionOwner(LedgerRequest[int]):

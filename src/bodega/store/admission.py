@@ -2,6 +2,7 @@
 
 import asyncio
 
+from bodega.protocol.blobs import parse_blob_name
 from bodega.protocol.errors import AccessDeniedError, QuotaExceededError, RequestRefusedError
 from bodega.protocol.identity import Peer
 from bodega.protocol.ledger_messages import GetSessionOwner
@@ -17,6 +18,7 @@ from bodega.transport.service import ServiceContext
 _OWNER_TIMEOUT_SECONDS = 1.0
 _CONTACT_RETRY_SECONDS = 0.05
 _BACKLOG_RETRY_SECONDS = 0.5
+_VERSION_LIMIT_RETRY_SECONDS = 1.0
 _MIN_QUOTA_BYTES = 8 * 2**30
 _QUOTA_UPDATE_COUNT = 4
 _MIN_BACKLOG_BYTES = 64 * 2**30  # Two of the largest versions: one gathers while the other is folded.
@@ -133,6 +135,8 @@ class Admission:
                 if info.session_id is not None:
                     self._limits.record_update_size(info.byte_count)
                     self._check_quotas(info, is_replica)
+                elif self._limits.has_version_limit and not self._collector.is_version_limit_lifted:
+                    self._check_version_limit(info)
                 self._check_space(info, is_replica)
             except RequestRefusedError:
                 if info.session_id is None:
@@ -149,6 +153,22 @@ class Admission:
             if is_replica and info.session_id is not None:
                 self.replica_refusals.add(None)
             raise
+
+    def _check_version_limit(self, info: BlobInfo) -> None:
+        storage, version = self._storage, parse_blob_name(*info.key).model_version
+        infos = [blob.info for blob in storage.index.models.values()]
+        infos += [
+            upload.info for upload in storage.partial_uploads.values() if upload.info.session_id is None
+        ]
+        stored_byte_count = sum(
+            other.byte_count for other in infos if parse_blob_name(*other.key).model_version == version
+        )
+        if self._limits.exceeds_version_limit(stored_byte_count, info.byte_count):
+            raise RequestRefusedError(
+                f"the update store is low on disk space: {self._name} has {stored_byte_count} bytes of "
+                f"version {version}, and {info.byte_count} more would leave no reserve for the next one",
+                retry_after_seconds=_VERSION_LIMIT_RETRY_SECONDS,
+            )
 
     def _record_slice_refusal(self, key: BlobKey) -> None:
         now = asyncio.get_running_loop().time()

@@ -58,6 +58,9 @@ class Collector:
         self.download_names: set[str] = set()  # Of large models, from this store since the last pass.
         self.has_refused_update = False  # Since the last pass, for a limit that a version would relieve.
         self.has_lacked_space = False  # For such an update.
+        self.has_blocked_publication = False  # Since the last pass.
+        self.is_attempt_abandoned = False  # At the next version, by the ledger's last reply.
+        self.is_version_limit_lifted = False  # By the same reply.
         self.pass_count = 0
         self.listed_topology_digest = 0  # Of the topology at the start of the last finished pass.
         self.deleted_blob_count = 0
@@ -190,6 +193,7 @@ class Collector:
         download_names, self.download_names = sorted(self.download_names), set()
         has_refused_update, self.has_refused_update = self.has_refused_update, False
         has_lacked_space, self.has_lacked_space = self.has_lacked_space, False
+        has_blocked_publication, self.has_blocked_publication = self.has_blocked_publication, False
         self._contact_deadline = asyncio.get_running_loop().time() + _CONTACT_TIMEOUT_SECONDS
         incarnation, topology_digest = self.incarnation, self._router.topology.digest
         usage = self._record_usage()
@@ -218,6 +222,7 @@ class Collector:
                 is_undersized=self._limits.is_undersized,
                 is_log_full=has_lacked_space or (is_low_on_space and self._is_log_full(usage)),
                 version_free_byte_count=self._limits.count_version_free_bytes(usage),
+                has_blocked_publication=has_blocked_publication,
             ),
         )
         self._contact_deadline = math.inf
@@ -225,6 +230,8 @@ class Collector:
         self._storage.optional_buffer_names = retention.optional_buffer_names
         self._record_downloads(retention.downloaded_versions, retention.challenge != self._challenge)
         self._mark, self._challenge = retention.mark, retention.challenge
+        self.is_attempt_abandoned = retention.is_attempt_abandoned
+        self.is_version_limit_lifted = retention.lifts_version_limit
         self.session_owners.update(retention.session_owners)
         self._listed_session_id = max(retention.session_owners, default=self._listed_session_id)
         if retention.model and (self.model is None or retention.model.version > self.model.version):

@@ -114,6 +114,7 @@ class StoreService:
         return {
             "spare_disk_bytes": self._admission.spare_byte_count,
             "version_disk_bytes": self._admission.version_byte_count,
+            "missing_quota_bytes": self._limits.missing_quota_bytes,
             "is_undersized": float(self._limits.is_undersized),
         }
 

@@ -4,6 +4,7 @@ Only the publication of a checkpoint frees updates, so every other write leaves 
 reserve also covers an outage, unless the disk is *undersized*: too small for that reserve and the versions.
 """
 
+import math
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -17,6 +18,7 @@ from bodega.protocol.model.blob_sizes import (
     estimate_version_bytes,
 )
 from bodega.protocol.model.encodings import get_upload_encoding
+from bodega.protocol.model.slices import ModelLayout
 from bodega.protocol.topology import ProcessRole, Topology
 from bodega.store.settings import StoreSettings
 from bodega.store.version_share import MIN_COPY_COUNT, compute_healthy_share, compute_version_share
@@ -47,8 +49,13 @@ class SpaceLimits:
             config.model_schema, get_upload_encoding(config.manifest)
         )
         self.is_undersized = False
+        self.missing_quota_bytes = 0  # For this disk's share of the retained versions and the next one.
+        self._version_limit_bytes = math.inf
+        self._was_large_enough = False
         self._version_byte_count = estimate_version_bytes(config.model_schema, config.manifest)
         self._retained_bytes = estimate_retained_bytes(config.model_schema, config.manifest)
+        slice_fraction = 1 / len(ModelLayout(config.model_schema).slices)
+        self._blob_bytes = slice_fraction * max(self._retained_bytes.state, self._retained_bytes.weights)
         self._min_free_bytes = config.get_settings("store", StoreSettings).min_free_bytes
         self._get_topology = get_topology
         self._node = config.name
@@ -66,17 +73,68 @@ class SpaceLimits:
         cannot take the room that the stores with many slices lack. If the larger quota after an outage
         exceeds the disk, the earlier one stays: no checkpoint fits then, but logged versions can continue.
         """
-        shares, retained_bytes = self._shares, self._retained_bytes
-        stored_bytes = shares.store_count * usage.stored_byte_count
-        required_bytes = self._outage_bytes + shares.healthy * retained_bytes.count_bytes(MIN_RETAINED_COUNT)
-        self.is_undersized = usage.free_byte_count + stored_bytes < self._min_free_bytes + required_bytes
-        retained_count = max(usage.retained_count, MIN_UNDERSIZED_RETAINED_COUNT)
-        copy_bytes = self._version_byte_count + retained_bytes.count_bytes(retained_count)
-        required_bytes = self._min_free_bytes + shares.healthy * copy_bytes + 2 * self.update_byte_count
-        share = shares.healthy if usage.free_byte_count + stored_bytes >= required_bytes else shares.restored
-        unused_bytes = round(share * copy_bytes) - shares.store_count * usage.retained_byte_count
-        unused_bytes = max(unused_bytes, round(share * self._version_byte_count))
+        shares, version_bytes = self._shares, self._version_byte_count
+        capacity_bytes = usage.free_byte_count + shares.store_count * usage.stored_byte_count
+        unretained_bytes = capacity_bytes - shares.store_count * usage.retained_byte_count
+        self._record_size_class(usage, unretained_bytes)
+        copy_bytes = self._retained_bytes.count_bytes(
+            max(usage.retained_count, MIN_UNDERSIZED_RETAINED_COUNT)
+        )
+        required_bytes = shares.healthy * (version_bytes + copy_bytes) + 2 * self.update_byte_count
+        share = shares.healthy if capacity_bytes >= self._min_free_bytes + required_bytes else shares.restored
+        self._record_version_limit(capacity_bytes, share, copy_bytes)
+        min_bytes = round(share * version_bytes)
+        if self.has_version_limit and shares.store_count == 1:
+            # A store may exceed the limit by a blob. The others reserve that, so this one accepts updates.
+            min_bytes = min(
+                min_bytes, unretained_bytes - self._count_unusable_bytes(0) - self.update_byte_count
+            )
+        quota_bytes = round(share * (version_bytes + copy_bytes))
+        unused_bytes = max(min_bytes, quota_bytes - shares.store_count * usage.retained_byte_count)
         self._unused_quota_bytes = max(0, unused_bytes - usage.unpublished_byte_count)
+
+    def _record_size_class(self, usage: StoreUsage, unretained_bytes: int) -> None:
+        """A disk is also undersized while the copies that it took in an outage displace its reserve.
+
+        On a shared disk, a store with many blobs overestimates the capacity. The ledger would then retain
+        more versions for ever, so only this store's own bytes count to prove that the disk is large enough.
+        """
+        shares = self._shares
+        store_count = shares.store_count if self._was_large_enough else 1
+        capacity_bytes = usage.free_byte_count + store_count * usage.stored_byte_count
+        required_bytes = self._outage_bytes + shares.healthy * self._retained_bytes.count_bytes(
+            MIN_RETAINED_COUNT
+        )
+        self._was_large_enough = capacity_bytes >= self._min_free_bytes + required_bytes
+        has_reserve = unretained_bytes >= self._count_unusable_bytes(self._outage_bytes)
+        self.is_undersized = not (self._was_large_enough and has_reserve)
+
+    def _record_version_limit(self, capacity_bytes: int, share: float, copy_bytes: int) -> None:
+        """Limit the fraction of a version that an undersized disk takes, so that it keeps its reserve.
+
+        Nothing moves published copies, so stores that lacked their reserve after an outage would refuse
+        updates for ever. `copy_bytes` is the size of one copy of all retained versions.
+        """
+        shares = self._shares
+        usable_bytes = capacity_bytes - self._count_unusable_bytes(round(share * self._version_byte_count))
+        can_exceed_share = share < min(shares.store_count, self._copy_count)
+        # Blobs are indivisible, so a disk that holds only a part of them may waste the room of one.
+        required_bytes = share * copy_bytes + can_exceed_share * self._blob_bytes
+        self.missing_quota_bytes = max(0, round(required_bytes) - usable_bytes)
+        self._version_limit_bytes = math.inf
+        if self.is_undersized and can_exceed_share:
+            fraction = max(share, usable_bytes / copy_bytes)
+            self._version_limit_bytes = fraction * self._version_byte_count / shares.store_count
+
+    @property
+    def has_version_limit(self) -> bool:
+        return self._version_limit_bytes < math.inf
+
+    def exceeds_version_limit(self, stored_byte_count: int, new_byte_count: int) -> bool:
+        """A store always takes its share, even if the last blob exceeds the limit."""
+        shares = self._shares
+        has_share = shares.store_count * stored_byte_count >= shares.restored * self._version_byte_count
+        return has_share and stored_byte_count + new_byte_count > self._version_limit_bytes
 
     def lacks_space(self, usage: StoreUsage, byte_count: int) -> bool:
         """Return whether an update would be refused if each store of the host had `byte_count` more."""
@@ -85,7 +143,7 @@ class SpaceLimits:
 
     def count_version_free_bytes(self, usage: StoreUsage) -> int:
         free_byte_count = max(0, usage.free_byte_count - self.model_bytes) // self._shares.store_count
-        return free_byte_count + usage.unpublished_byte_count
+        return round(min(free_byte_count + usage.unpublished_byte_count, self._version_limit_bytes))
 
     @property
     def model_bytes(self) -> int:
@@ -127,6 +185,10 @@ class SpaceLimits:
     def healthy_reserve_bytes(self) -> int:
         """The disk's share of the next version while every store is up."""
         return round(self._shares.healthy * self._version_byte_count)
+
+    def _count_unusable_bytes(self, reserve_bytes: int) -> int:
+        """Return the space that retained versions must leave, so that the store accepts an update."""
+        return self._compute_update_limit(reserve_bytes) + self.update_byte_count
 
     def _compute_update_limit(self, reserve_bytes: int) -> int:
         return max(

@@ -37,7 +37,8 @@ class SpaceRecovery:
             await self._collector.wait_for_pass(self._collector.pass_count + 1)
             while self._admission.replica_refusals:
                 self._withdraw_stalled_updates(self._admission.replica_refusals.pop())
-            if self._admission.is_blocking_publication:
+            if self._collector.is_attempt_abandoned or self._admission.is_blocking_publication:
+                self._collector.has_blocked_publication = not self._collector.is_attempt_abandoned
                 self._admission.slice_refusal_times.clear()
                 self._withdraw_unpublished_slices()
                 await self._delete_third_copies()

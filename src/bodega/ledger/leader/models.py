@@ -220,6 +220,8 @@ class ModelServer:
             self._live.get_mark(),
             challenge,
             self._live.optional_buffer_names,
+            store_space.pop_abandoned_attempt(request.store),
+            store_space.lifts_version_limit,
         )
 
     def request_checkpoint(self, update_number: int) -> None:

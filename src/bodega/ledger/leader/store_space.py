@@ -28,6 +28,8 @@ class StoreSpace:
         self._low_stores: dict[str, bool] = {}
         self._undersized_stores: dict[str, bool] = {}
         self._full_versions: dict[str, int] = {}  # At which each store's log was full, or -1.
+        self._abandoned_bases: dict[str, int] = {}  # The version, by store that has not been told yet.
+        self._blocked_base_version = -1  # Of the last attempt that found no room without an outage.
         self._first_refusal = -1, 0.0  # Since the last acceptance: the count of updates, and the time.
 
     @property
@@ -50,17 +52,42 @@ class StoreSpace:
         """
         if self._live.cluster_version < CLUSTER_VERSION_6:
             return False
-        topology, min_time = self._get_topology(), asyncio.get_running_loop().time() - _REPORT_TIMEOUT_SECONDS
-        reports = filter(None, map(self._free_bytes.get, topology.active_stores))
-        byte_counts = [byte_count for byte_count, time in reports if time >= min_time]
-        is_outage = bool(topology.lost_stores) or len(byte_counts) < len(topology.active_stores)
-        return is_outage and sum(byte_counts) < topology.blob_quorum_size * self._version_byte_count
+        required_bytes = self._get_topology().blob_quorum_size * self._version_byte_count
+        return self._is_outage and sum(self._list_free_bytes()) < required_bytes
+
+    @property
+    def lifts_version_limit(self) -> bool:
+        """That limit is for outages. It must not block a checkpoint for which all stores are available."""
+        model = self._live.model
+        return model is not None and model.version == self._blocked_base_version and not self._is_outage
+
+    @property
+    def _is_outage(self) -> bool:
+        topology = self._get_topology()
+        return bool(topology.lost_stores) or len(self._list_free_bytes()) < len(topology.active_stores)
+
+    def _list_free_bytes(self) -> list[int]:
+        min_time = asyncio.get_running_loop().time() - _REPORT_TIMEOUT_SECONDS
+        reports = filter(None, map(self._free_bytes.get, self._get_topology().active_stores))
+        return [byte_count for byte_count, time in reports if time >= min_time]
 
     def record_report(self, report: GetBlobRetention) -> None:
         self._free_bytes[report.store] = report.version_free_byte_count, asyncio.get_running_loop().time()
         self._low_stores[report.store] = report.is_low_on_space
         self._undersized_stores[report.store] = report.is_undersized
         self._full_versions[report.store] = report.model_version if report.is_log_full else -1
+        if report.has_blocked_publication and report.is_undersized:
+            self._abandoned_bases = dict.fromkeys(self._get_topology().active_stores, report.model_version)
+            self._blocked_base_version = -1 if self._is_outage else report.model_version
+
+    def pop_abandoned_attempt(self, store: str) -> bool:
+        """Return True once per store after an attempt at the next version has found no room.
+
+        All stores then withdraw its slices together. If each did so alone, the repeated uploads would leave
+        surplus copies on the others, for which undersized disks have no room.
+        """
+        base_version = self._abandoned_bases.pop(store, None)
+        return self._live.model is not None and base_version == self._live.model.version
 
     def is_refusal_blocking(self, report: GetBlobRetention) -> bool:
         """Some undersized stores are usually full. That blocks only if most are, or no update is accepted."""
