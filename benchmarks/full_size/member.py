@@ -158,7 +158,8 @@ class Member:
             router.runtime.observe_update = self._record_encoding
             if not self._downloader:
                 return
-        if self._plan.trainer_count < self._plan.member_count:
+        # A substitute step is not applied during the task, so those of a large model would fill the disk.
+        if self._plan.trainer_count < self._plan.member_count and self._model.has_distinct_values:
             anchors = LaggingAnchorCache(router, models._directory)
         models._anchors = anchors
 
