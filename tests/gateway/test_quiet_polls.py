@@ -6,9 +6,14 @@ import collections
 import numpy as np
 import pytest
 
+from bodega.bench.workload import compute_tags
 from bodega.gateway import polls
 from bodega.protocol.gateway_messages import QUIET_POLL_SECONDS, WatchGroups, WatchRecords
+from bodega.protocol.ledger_messages import CloseSession
+from bodega.protocol.records.tags import compute_shards
+from bodega.protocol.shard_messages import ClaimTags
 from bodega.protocol.topology import LEDGER_GROUP, ProcessRole, parse_shard_group
+from bodega.shard import claim_outcomes
 from bodega.simulation.deterministic.cluster import ClusterShape
 from bodega.simulation.deterministic.runner import run_scenario
 from tests.simulation.scripting import ScriptedMember, start_servers
@@ -78,6 +83,36 @@ def test_only_sentinels_are_polled_often_until_a_member_watches_a_claim(monkeypa
         assert gateway.checked_claim_ids == {7}
         await member.router.close()
 
+    check_scenario(monkeypatch, scenario)
+
+
+@pytest.mark.parametrize("claim_count", [1, 5], ids=["streamed", "over the stream limit"])
+def test_expiry_ends_a_quiet_poll_at_once(monkeypatch, claim_count):
+    async def scenario(cluster, gateway):
+        registry = await gateway.find_quiet_registry()
+        replicas = cluster.router.topology.replicas
+        shard = parse_shard_group(next(g for g, voters in replicas.items() if voters[0] == registry.name))
+        tags = compute_tags(np.arange(200, dtype=np.uint64), SHAPE.shard_count)
+        tags = tags[compute_shards(tags, SHAPE.shard_count) == shard][:claim_count]
+        holder, waiter = [await ScriptedMember(cluster).open_session() for _ in range(2)]
+        for tag in tags:
+            await holder.router.call_leader(ClaimTags(shard, holder.session_id, tag.tobytes()))
+        result = await waiter.router.call_leader(ClaimTags(shard, waiter.session_id, tags.tobytes()))
+        use_gateway(waiter, gateway.node)
+        request = WatchRecords(1, [(shard, result.claim_ids)], False, b"", 20.0, claims_shares=True)
+        poll = asyncio.create_task(waiter.router.call_gateway(request))
+        await asyncio.sleep(2)  # The gateway checks the new claim ids, and its polls become quiet again.
+        poll_count = gateway.poll_counts[registry.name]
+        await cluster.wait_until(lambda: gateway.poll_counts[registry.name] > poll_count)
+
+        close_time = cluster.scheduler.now
+        await holder.router.call_leader(CloseSession(holder.session_id))
+        assert len((await poll).ended_claim_ids[shard]) == claim_count
+        assert cluster.scheduler.now - close_time < 2
+        for member in (holder, waiter):
+            await member.router.close()
+
+    monkeypatch.setattr(claim_outcomes, "_MAX_STREAMED_CLAIMS", 4)
     check_scenario(monkeypatch, scenario)
 
 

@@ -3,7 +3,7 @@
 import asyncio
 from typing import cast
 
-from bodega.protocol.gateway_messages import GroupEvents, WatchGroups
+from bodega.protocol.gateway_messages import GroupEvents, ShardCursor, ShardEvents, WatchGroups
 from bodega.protocol.identity import Peer
 from bodega.protocol.topology import LEDGER_GROUP, format_shard_group, parse_shard_group
 from bodega.raft.host import ReplicaHost
@@ -28,7 +28,11 @@ async def watch_groups(
                     events.shards[shard] = cast(ShardService, service).collect_events(
                         request.cursors.get(shard)
                     )
-        return events.terms != request.known_terms or any(s.expired_claim_ids for s in events.shards.values())
+        return events.terms != request.known_terms or any(
+            _may_have_expiry(shard_events, request.cursors[shard])
+            for shard, shard_events in events.shards.items()
+            if shard in request.cursors
+        )
 
     for shard, cursor in request.cursors.items():
         if service := cast(ShardService | None, host.get_state_machine(format_shard_group(shard))):
@@ -45,3 +49,8 @@ async def watch_groups(
         if surplus_session_ids:
             events.demanded_sessions |= service.find_demanded_sessions(surplus_session_ids)
     return events
+
+
+def _may_have_expiry(events: ShardEvents, cursor: ShardCursor) -> bool:
+    """An expiry of more claims than the stream retains appears only as a gap after `cursor`."""
+    return bool(events.expired_claim_ids) or events.start_position > cursor.ledger_position

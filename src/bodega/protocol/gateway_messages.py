@@ -81,7 +81,7 @@ class GroupEvents(msgspec.Struct):
 
 
 class WatchGroups(Request[GroupEvents]):
-    """Wait until the process leads other groups than `known_terms`, or has an expired claim to report."""
+    """Wait until the process leads other groups than `known_terms`, or a claim may have expired."""
 
     roles = GATEWAYS
     known_terms: dict[str, int]
