@@ -142,6 +142,7 @@ class _CrowdClient:
         self._is_sum = member.credentials.manifest.aggregation == Aggregation.SUM
         self._config = config
         self._log = log
+        self._stopped = asyncio.Event()
         self.link: MemberLink | None = None
         if path := config.get_source_path(member):
             self.client = AsyncClient(
@@ -184,9 +185,15 @@ class _CrowdClient:
                     self.trained_count += len(batch)
                     ready_time = time.monotonic()
                 if self._config.submit_delay_seconds:
-                    await asyncio.sleep(self._config.submit_delay_seconds)
+                    with contextlib.suppress(TimeoutError):
+                        await asyncio.wait_for(self._stopped.wait(), self._config.submit_delay_seconds)
                 submissions.create_task(self._submit_task(task, np.array(record_ids, np.uint64)))
         self._log.lost_lease_count += self.client.get_statistics().lost_session_count
+
+    def stop(self) -> None:
+        """End the current task without its `submit_delay_seconds`."""
+        self._stopped.set()
+        self.client.stop()
 
     @property
     def is_killed(self) -> bool:
@@ -253,7 +260,7 @@ class CrowdWorker:
     async def stop_clients(self) -> CrowdLog:
         self._is_stopping = True
         for client in self._clients:
-            client.client.stop()
+            client.stop()
         await asyncio.gather(*self._tasks)
         return self._log
 
