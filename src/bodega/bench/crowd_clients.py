@@ -220,6 +220,7 @@ class CrowdWorker:
         self._clients: list[_CrowdClient] = []
         self._tasks: list[asyncio.Task[None]] = []
         self._is_stopping = False
+        self._kill_request: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
     async def __aenter__(self) -> Self:
         logging.getLogger("bodega.client").setLevel(logging.ERROR)  # Killed clients report an outage.
@@ -257,6 +258,9 @@ class CrowdWorker:
             sum(client.idle_seconds for client in self._clients),
         )
 
+    async def kill_clients(self) -> None:
+        self._kill_request.set_result(None)
+
     async def stop_clients(self) -> CrowdLog:
         self._is_stopping = True
         for client in self._clients:
@@ -276,7 +280,9 @@ class CrowdWorker:
         self._clients.append(client := _CrowdClient(member, self._config, self._log))
         running = asyncio.create_task(client.run())
         life_seconds = None if member.kill_seconds is None else member.kill_seconds - member.join_seconds
-        await asyncio.wait([running], timeout=life_seconds)
+        await asyncio.wait(
+            [running, self._kill_request], timeout=life_seconds, return_when=asyncio.FIRST_COMPLETED
+        )
         if not running.done():
             if client.link:
                 client.link.cut()

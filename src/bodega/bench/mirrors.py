@@ -5,6 +5,7 @@ Record counts and times are those of the default `duration_seconds`, and scale w
 
 import asyncio
 import contextlib
+import logging
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import NamedTuple
@@ -19,6 +20,8 @@ from bodega.bench.options import BenchOptions
 from bodega.bench.testbed import Testbed, start_testbed
 from bodega.bench.workers import Worker, start_workers
 from bodega.simulation.history.tags import TAKEOVER_LIMIT_SECONDS
+
+logger = logging.getLogger(__name__)
 
 _DEFAULT_SHARD_COUNT = 12
 _CLIENTS_PER_WORKER = 200
@@ -56,8 +59,15 @@ class _Mirrors:
                 *(worker.call_method(CrowdWorker.get_progress) for worker in self._workers[group_index])
             )
             if sum(getattr(part, field_name) for part in parts) >= min_total:
-                return time.monotonic() - self.start_time
+                seconds = time.monotonic() - self.start_time
+                logger.info("%s has reached %d after %.1f s", field_name, min_total, seconds)
+                return seconds
             await asyncio.sleep(_POLL_SECONDS * (1 if len(parts) == 1 else 10))
+
+    async def kill_group(self, group_index: int) -> float:
+        """Return the seconds since the start."""
+        await asyncio.gather(*(w.call_method(CrowdWorker.kill_clients) for w in self._workers[group_index]))
+        return time.monotonic() - self.start_time
 
     async def measure_server_cores(self, seconds: float) -> float:
         start_seconds, start_time = sum(self.testbed.read_cpu_seconds().values()), time.monotonic()
@@ -193,14 +203,16 @@ async def _measure_stale_mirror(options: BenchOptions) -> Figures:
 
 
 async def _measure_idle_waiters(options: BenchOptions) -> Figures:
-    """One member holds every record in a long task, and the others have nothing else."""
+    """One member holds every record in a long task, and the others have nothing else. Then it is killed."""
     count, figures, record_count = options.session_count or 2000, Figures(), 50_000
-    holder = _Group(1, record_count, task_seconds=1.0, submit_delay_seconds=3000.0, kill_seconds=120.0)
+    holder = _Group(1, record_count, task_seconds=1.0, submit_delay_seconds=3000.0)
     groups = [holder, _Group(count, join_seconds=12.0, join_spread_seconds=15.0)]
     async with _run_groups(options, record_count, groups, figures) as mirrors:
         await mirrors.wait_for_total(1, "contested_count", count * mirrors.record_count)
         window_seconds = _get_scale(options) * _WAITER_WINDOW_SECONDS
         figures["waiting_server_cores"] = await mirrors.measure_server_cores(window_seconds)
+        logger.info("the waiters cost %.2f server cores", figures["waiting_server_cores"])
+        figures["kill_seconds"] = await mirrors.kill_group(0)
         figures["job_seconds"] = await mirrors.wait_for_total(1, "finished_client_count", count)
     return figures
 
