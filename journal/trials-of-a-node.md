@@ -87,6 +87,8 @@ A second set of faults slowed every server, or kept one busy with its own work.
 | The bytes that a gateway relays counted twice for its link. | The link's counters include them. The simulator had no such counters, and hid it. | `GetRelayedByteCount` is deleted, and simulated links count their bytes. |
 
 With these changes, one run each on four cores named a capped link after 13 s, a link of 1 Mbit/s after 13 s, a paused gateway after 11 s and a capped disk after 9 s. Three runs named a tenth of a core after 6 to 10 s.
+Subtracting the run queue's time has a cost where cores are scarce. On the four shared cores, a loss of 5% was then avoided in one of four cases of 22 to 25 s, after 21 s, and named in none. Without the subtraction, it was avoided and named in one of two.
+But four starts with it had no false verdict for a delay, and two without it had five. It stays, because a verdict moves leaderships, whereas that loss left at least 95% of the throughput, and the uploads' p99 within 1.2 times.
 On 24 simulated servers, none was avoided when all had packet loss, pauses, or bursts on their disks or links.
 
 ## Misses
