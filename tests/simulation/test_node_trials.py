@@ -325,37 +325,42 @@ def test_load_on_all_links_names_no_server_that_is_still_avoided():
     check_scenario(scenario, msgspec.structs.replace(SHAPE, node_count=3))
 
 
+K980_MARK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K980: only the worst peer is discounted"
+)
+
+
 @pytest.mark.parametrize(
-    "lossy_nodes",
-    [
-        [VICTIM],
-        pytest.param(
-            [NEIGHBOUR, VICTIM],
-            marks=pytest.mark.xfail(raises=AssertionError, reason="K980: only the worst peer is discounted"),
-        ),
-    ],
+    ("lossy_nodes", "seed_count"),
+    [([VICTIM], 1), pytest.param([NEIGHBOUR, VICTIM], 16, marks=K980_MARK)],
     ids=["one", "two"],
 )
-def test_lossy_neighbours_cause_no_verdict(lossy_nodes):
+def test_lossy_neighbours_cause_no_verdict(lossy_nodes, seed_count):
     async def scenario(cluster, _):
         cluster.network.packet_loss.update(dict.fromkeys(lossy_nodes, 0.1))
         await start_trial(cluster, "server-3")
         await asyncio.sleep(3)
         assert "server-3" not in list_defective_nodes(cluster)
 
-    check_scenario(scenario, SHAPE)
+    for seed in range(seed_count):
+        check_scenario(scenario, SHAPE, seed)
 
 
-_NO_TRIALS = pytest.mark.xfail(raises=AssertionError, reason="K981: trials need cluster version 6")
+K981_MARK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K981: trials need cluster version 6"
+)
 
 
 @pytest.mark.parametrize(
-    "shape", [SHAPE, pytest.param(SHAPE_WITHOUT_TRIALS, marks=_NO_TRIALS)], ids=["6", "5"]
+    ("shape", "seed_count"),
+    [(SHAPE, 1), pytest.param(SHAPE_WITHOUT_TRIALS, 8, marks=K981_MARK)],
+    ids=["6", "5"],
 )
-def test_server_with_heavy_packet_loss_is_avoided_at_cluster_version(shape):
+def test_server_with_heavy_packet_loss_is_avoided_at_cluster_version(shape, seed_count):
     async def scenario(cluster, _):
         cluster.network.packet_loss[VICTIM] = 0.2
         async with run_transfers(cluster):
             await cluster.wait_until(lambda: list_defective_nodes(cluster) == [VICTIM], 8)
 
-    check_scenario(scenario, shape)
+    for seed in range(seed_count):
+        check_scenario(scenario, shape, seed)

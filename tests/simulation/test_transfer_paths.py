@@ -138,8 +138,8 @@ def test_a_version_reaches_each_server_once_from_its_own_zone(monkeypatch):
         version = await publish_version(cluster, member)
         assert await download_at_each_node(cluster, version) == {"cache_fill_bytes_within_zone_total": 6}
 
-    # The simulator delays some disk reads at random, and their repetition goes to another zone.
-    monkeypatch.setattr("bodega.transport.progress.ProgressTable.may_repeat", False)
+    # A read that the simulator delays by up to 0.2 s lags, and is correctly repeated in another zone.
+    monkeypatch.setattr("bodega.simulation.deterministic.scheduler._SLOW_THREAD_PROBABILITY", 0.0)
     use_small_chunks(monkeypatch, CHUNK_BYTES)
     check_scenario(scenario, SHAPE)
 
