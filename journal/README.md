@@ -8,7 +8,6 @@ as measured at the time; [docs/performance/](../docs/performance/README.md) has 
 - [The main job and the number to optimize](main-job-and-target.md)
 - [The third target, and where the time went in 0.6.0](third-target.md)
 - [The first runs with 8 billion parameters](eight-billion.md)
-- [The first runs with 8 billion parameters](eight-billion.md)
 - [The crowd benchmark, and the runs of version 0.3.0](crowd-benchmark.md)
 - [The whole job as the main benchmark](whole-job-benchmark.md)
 - [Where the main job's time goes, beside its limit](where-the-time-goes.md)
