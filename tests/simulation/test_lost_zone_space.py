@@ -8,8 +8,8 @@ from bodega.protocol.ledger_messages import EnableFeature, GetModelVersion
 from bodega.protocol.run.features import LOGGED_VERSIONS
 from tests.simulation.test_undersized_disks import (
     DISK_BYTES,
-    give_each_store_a_small_disk,  # noqa: F401
     kill_last_zone,
+    limit_store_disks,  # noqa: F401
     simulate_small_disks,
     simulate_zones,
     train_member,
