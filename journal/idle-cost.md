@@ -67,6 +67,7 @@ A poll already returned at once on an expiry or a change of leader. Its other jo
 - The ledger's replicas and one process per zone are polled as before. If that one is late, the gateway pings its whole zone, so a lost zone is found as early as before.
 - One silent server is pinged when a call to it is late, or when another process takes over one of its groups. A gateway that sends it nothing suspects its store about a second later than before, by calculation.
 - A claim that is newly watched, an idle member or a surplus ends the long wait at the time at which a short poll would have ended. So a cluster in which every gateway has an idle member still polls as before, and each expiry still ends all polls.
+- An expiry of over 8,192 claims on one shard does not fit into the stream of ended claims, and at first ended no poll. In the simulator, that delayed the notice by 8 s. A gap in the stream now ends the poll too.
 
 With the rule forced on for every size, 40 random seeds and 73 tests of gray failures, routes and partitions passed. One further test failed, probably because the metric of retransmissions had fewer segments to count.
 Nine servers under load then made 117 polls a second instead of 162, for no CPU time that one run resolves. So clusters of up to 32 registry processes keep the earlier detection.

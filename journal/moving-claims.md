@@ -88,7 +88,7 @@ Shorter loads then ran alternately with 0.6.0, three times each, with a lease of
 | 500 waiters: server cores in the last 9 s of 44 | 3.1, 3.4, 3.4 | 3.1, 2.7, 0.9. In the first two runs they were still making their first claims. |
 
 Two later runs on three cores of a busy host, one each: `stale` with 1.5 million records skipped 1.12 million/s. And 500 waiters without bystanders, on 12 shards, cost 0.31 server cores, the idle cluster's own included.
-The waiters' limit is their renewals and polls, which grow with their number, so 2,000 may miss the goal of 0.5 cores. Runs of both loads at their full size exceeded the time that was allotted to them, and gave no figure.
+The waiters' limit is their renewals and polls, which grow with their number. [Later runs](takeover-goals.md) have both loads at their full size.
 
 **Costs.** Every holder now sees every freed tag, and asks about it, where the later ones used to find the list empty. In `equal` that made 26-30 MB of fingerprints instead of 1, although all claims together had 15-16 million tags instead of 21.
 With 50 clients in one process on half of a core, that burst outlasted the 5 s, so the first clients to finish took up to 9,600 records, and `equal` took 171 and 195 s. The search now compares whole blocks when a mirror's
