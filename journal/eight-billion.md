@@ -101,3 +101,6 @@ The ledger refused that publication twice, for one unconfirmed copy, and each re
 - **A member needs more disk than its check demands, or the benchmark makes it so.** Three production clients on 25 GB ran out after a few tasks. The benchmark gave each download a substitute step that no task applied.
   It no longer does for a large model, which has not run since.
 - The report's bytes per task are too low at this size, probably because they omit connections that closed while idle. The table has the machines' counters instead.
+
+The first backoff of renewals left too few attempts for a lease of 1 s when half of them were dropped, which an existing test found. It now starts only once a renewal is overdue by an election timeout.
+The separate machines ran the first form, which makes about one attempt fewer in a lease of 30 s.

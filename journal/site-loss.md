@@ -61,3 +61,8 @@ A server [collects old cycles](scale-latency.md) only when its number of objects
 
 A blob with one remaining copy is still repaired at once, even into the reserve: a stalled version costs time, and a second failure would cost data. An operator's removal of a node is not slowed either.
 None of the rules of the last two sections has run on separate machines.
+
+## A replica of the previous release
+
+The rolling upgrade's test lost its aggregator once, after a server had returned with a disk image of 0.6.0. That run's log was not kept. Such a replica cannot decode the lease request, and answers with an error that
+is not retried. In the simulator, that answer ended every aggregator. They now ask again.

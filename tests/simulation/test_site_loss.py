@@ -10,14 +10,21 @@ import pytest
 from bodega.aggregation import aggregator, slice_worker
 from bodega.aggregation.replay import SliceReplayer
 from bodega.client.models.model_export import export_model
-from bodega.protocol.errors import ConflictError
-from bodega.protocol.ledger_messages import EnableFeature, GetModelVersion, PublishModelVersion
+from bodega.protocol.errors import ConflictError, InputError
+from bodega.protocol.ledger_messages import (
+    AcquireAggregatorLease,
+    EnableFeature,
+    GetModelVersion,
+    PublishModelVersion,
+)
 from bodega.protocol.model import slices
 from bodega.protocol.run.features import LOGGED_VERSIONS
 from bodega.protocol.run.manifest import Aggregation, Encoding
 from bodega.protocol.tensors import encode_tensors
+from bodega.protocol.topology import LEDGER_GROUP
 from bodega.simulation.deterministic import cluster
 from tests.client.simulated import create_texts, simulate
+from tests.simulation.scripting import get_replicas
 
 AGGREGATOR_COUNT, SLICE_COUNT, SLICE_BYTES = 12, 24, 2**14
 PARAMETER_COUNT = SLICE_COUNT * SLICE_BYTES // 4
@@ -230,3 +237,21 @@ async def test_no_slice_moves_for_a_delay_that_its_repetition_would_exceed(harne
         await run.publish_version()
         run.upload_seconds.clear()
         assert not run.replay_counts
+
+
+@simulate_three_zones
+async def test_aggregators_outlast_replicas_that_cannot_decode_the_lease_request(
+    harness, monkeypatch, tmp_path
+):
+    """So answers a machine that has returned with a disk image of release 0.6.0."""
+
+    async def refuse_request(peer, request):
+        raise InputError("malformed request")
+
+    async with start_run(harness, monkeypatch, tmp_path) as run:
+        with monkeypatch.context() as patch:
+            for replica in get_replicas(harness.cluster, LEDGER_GROUP):
+                patch.setitem(replica.server.rpc_server.handlers, AcquireAggregatorLease, refuse_request)
+            await asyncio.sleep(5)
+        assert not any(server.main_task.done() for server in run.aggregators)
+        await run.publish_version()

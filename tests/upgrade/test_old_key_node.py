@@ -49,4 +49,4 @@ def test_it_refuses_a_member_that_is_revoked_later(tmp_path):
         wait_until(lambda: asyncio.run(count_revocations()))
         with pytest.raises(AccessDeniedError, match="revoked"):
             asyncio.run(evaluate_elements())
-        assert "lacks cluster version 6" in str(get_status(mixed.cluster).problems)
+        wait_until(lambda: "lacks cluster version 6" in str(get_status(mixed.cluster).problems))

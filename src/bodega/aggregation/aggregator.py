@@ -31,6 +31,7 @@ from bodega.protocol.errors import (
     ConflictError,
     CorruptionError,
     HistoryLostError,
+    InputError,
     NotFoundError,
     OutcomeUnknownError,
 )
@@ -202,7 +203,15 @@ class Aggregator:
             is_resigning,
             wait_seconds,
         )
-        state = await call_ledger(self._router, request)
+        while True:
+            try:
+                state = await call_ledger(self._router, request)
+                break
+            except InputError as error:
+                # A replica that has returned with release 0.6.0 cannot decode the request, and so does not
+                # name the leader. The control state's polls find that meanwhile.
+                logger.warning("cannot ask for the aggregators' lease: %s", error)
+                await asyncio.sleep(_RETRY_SECONDS)
         self._leased_model_version = state.model_version
         if state.holder == self._name:
             self._lease_end_time = max(self._lease_end_time, start_time + request.lease_seconds)

@@ -12,6 +12,7 @@ from collections.abc import Callable
 from bodega.protocol.errors import BodegaError, NoProgressError, OutcomeUnknownError
 from bodega.protocol.ledger_messages import MAX_CLOCK_DRIFT, Lease, RenewSession
 from bodega.protocol.model.backlog_reports import BacklogReport
+from bodega.protocol.timeouts import ELECTION_TIMEOUT_SECONDS
 from bodega.protocol.versions import RELEASE
 from bodega.runtime.batch_interval import BATCH_INTERVAL_SECONDS, compute_batch_delay
 from bodega.transport.router import Router
@@ -22,8 +23,9 @@ LEASE_STATE_BYTES = 64
 EVENT_LOOP_RENEWAL_FRACTION = 0.2
 PROCESS_RENEWAL_FRACTION = 0.3
 _RETRY_FRACTION = 0.03
-# Unanswered attempts are repeated after half of the time for which the renewal is overdue, up to this. At
-# _RETRY_FRACTION alone, 4,000 members keep a leader overloaded for ever (journal/eight-billion.md).
+# Unanswered attempts are repeated after half of the time for which the renewal is overdue beyond an election,
+# up to this. At _RETRY_FRACTION alone, 4,000 members keep a leader overloaded for ever
+# (journal/eight-billion.md).
 _MAX_RETRY_FRACTION = 0.115
 _SLACK_FRACTION = 1 / 30  # Of a renewal that is on time. A gateway holds it for at most half of that.
 _BATCH_LEAD_SECONDS = 0.2  # From a renewal to the end of its batch interval: the time for the member's link.
@@ -185,7 +187,8 @@ async def renew_lease(
             if delay_seconds < 0.001:
                 is_on_time = -delay_seconds < _RETRY_FRACTION * lease_seconds
                 slack_seconds = _SLACK_FRACTION * lease_seconds if is_on_time else 0.0
-                backoff_seconds = min(-delay_seconds / 2, _MAX_RETRY_FRACTION * lease_seconds)
+                late_seconds = -delay_seconds - ELECTION_TIMEOUT_SECONDS
+                backoff_seconds = min(late_seconds / 2, _MAX_RETRY_FRACTION * lease_seconds)
                 delay_seconds = _RETRY_FRACTION * lease_seconds + slack_seconds / 2
                 running_attempts = {a: time for a, time in running_attempts.items() if not a.done()}
                 last_start_time = max(running_attempts.values(), default=-math.inf)
