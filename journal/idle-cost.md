@@ -36,7 +36,7 @@ It ran on four cores of a busy virtual machine, with the thread's CPU time count
 | Supervisors and key services | 32, 30 | 6 |
 | Wake-ups per second | 2,614, 2,634 | 2,150 |
 
-The last run also has other changes of that day, and windows of 10 s vary by 10%, so the registries' and stores' gains are not resolved. Separate machines have not run this yet.
+The last run also has other changes of that day, and windows of 10 s vary by 10%, so the registries' and stores' gains are not resolved. On [separate machines](third-target.md#after-aligned-renewals-and-new-trials), one run then took 33.6 CPU-seconds per million records instead of 38.1, on other hosts and with other changes too.
 
 | Change | Its own gain |
 |---|---|

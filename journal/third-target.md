@@ -138,10 +138,43 @@ No check failed, on 17,370 updates and 256 million records, with 391 finished an
 **Run D** (9b1d5822) used the same hosts with the default of one store per server, and without faults. It took 37.7 CPU-seconds per million records, and 25.0 at its peak of 34.3 updates/s. Downloads took 0.86 s, and 2.1 s at p99. No check failed, on 75 million records.
 We had guessed that nine fewer processes would save 2. They saved 0.4, or less, since the code also differed.
 
+## After aligned renewals and new trials
+
+Run E (c46f3f49) repeated run C on other hosts, with 4,620 MB/s of plain TCP and no host that was slow by itself. It also had [aligned renewals](idle-cost.md), [a node's own trials](trials-of-a-node.md) and the [aggregator's lease](site-loss.md).
+
+| Paced, 240 s | Measured |
+|---|---|
+| **Server CPU-s per million records** | **33.6**: stores 13.7, registries 12.3, gateways 4.0, aggregators 3.5. At the peak 27.9. |
+| A round of 4,000 updates | 593 s as paced; 124 s in the closed loop, and 100 s with three times the clients |
+| The limit | 65 s: the 300 GB that members download in a round, over plain TCP |
+| Download: median, 90%, 99%, last | 1.15, 2.0, 2.9, 4.0 s. A new member's: median 6.8 s, last 7.8 s. |
+| Upload and acceptance: the same | 0.34, 0.49, 0.69, 1.0 s |
+| Fold: half, 90% and all of the servers | 0.87, 0.97, 1.0 s; the slowest of six 2.7, 3.2, 3.3 s |
+| A server's cores: computing; waiting for its disk; stolen; idle | 8.8%; 0.3%; 0.8%; 90% |
+| Its link; its disk | 12% of plain TCP, under overload 91%; busy 5% |
+| A slice's time | 49% waiting for updates, 40% storing, 9% adding, 2% encoding |
+| Why the last were last | The ledger's leader had the highest p99 of downloads, and a host with stolen CPU time that of uploads. |
+
+| Fault, for 60 to 80 s | Victim | Updates/s | Upload p99, s | Download p99, s | Slowest fold, s | CPU-s per million | `status` named it |
+|---|---|---|---|---|---|---|---|
+| None | | 6.75 | 0.69 | 2.9 | 3.3, or 1.0 without a checkpoint | 33.6 | Nobody |
+| Link at 200 Mbit/s | Both leaders | 6.80 | **1.9** | 3.4 | 4.1, with a checkpoint | 39 | 5 of 6 polls |
+| Disk at 200 IOPS | Both, until they returned | 6.63 | 1.03 | 3.0 | 1.1 | 37 | 4 of 5 |
+| 5% loss outbound | Neither | 6.88 | 0.71 | 3.2 | 3.7, with a checkpoint | 45 | 2 of 5 |
+| Disk at 30 MiB/s | Both | 6.80 | **1.4** | **5.1** | 1.3 | 42 | 3 of 5 |
+| That link, twice for 20 s | Neither | 6.74 | 0.80 | 3.0 | **7.5**, with a checkpoint | 45 | 5 of 7 |
+| A site is cut off | | 6.83 | 0.94 | 3.4 | 1.5 | 49 | Unreachable in 6 of 6 |
+
+The five faults got five verdicts, and no other server got one. Bold figures miss the goal of 1.5 times. During the capped disk, another host had 1.2 cores stolen and the slowest downloads.
+With 90 updates/s offered, the run made 39.9, with an upload p99 of 3.9 s and at most 483 unfolded updates. The faults of one core and of killed servers were not repeated.
+
+No record, lease or model check failed, on 189 million records. **The audit failed**, with 284 findings of a `state` blob on too few of its stores.
+Equal slices share one blob, and each lists its own receipt stores. The collection of surplus copies knew only one of those lists, and deleted the others' copies. Three copies remained.
+
 ## What limits it now
 
 - **The peak is that of the links.** Downloads are 97% of the members' bytes. A round takes 1.4 to 1.7 times its limit, and only fewer bytes per download would lower that limit.
-- **The main number misses its goal of 35 by 8%.** From 6.7 to 25 updates/s, C's servers went from 3.8 to 10.0 cores. So a record's marginal cost is 23, and 1.5 cores, or 15, do not depend on the load: renewals, heartbeats, polls and probes ([idle-cost.md](idle-cost.md)).
-- **A slow host's slices are loaded again and again,** as its verdict ends and returns. Without an injected fault, folds read 13 MB/s instead of 7, and in C the slow host's aggregator used more CPU than any other for a third of the work.
+- **The main number met its goal of 35 in one run, and only without a fault.** From 6.7 to 25 updates/s, C's servers went from 3.8 to 10.0 cores. So a record's marginal cost is 23, and 1.5 cores, or 15, do not depend on the load: renewals, heartbeats, polls and probes ([idle-cost.md](idle-cost.md)).
+- **In C, a slow host's slices were loaded again and again,** as its verdict ended and returned. E had no such host. Without an injected fault, folds read 13 MB/s instead of 7, and in C the slow host's aggregator used more CPU than any other for a third of the work.
 
 The run with 8 billion parameters is in [eight-billion.md](eight-billion.md).
