@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 
+import msgspec
 import pytest
 
 from bodega.ledger.leader.downloads import ModelDownloads
@@ -327,3 +328,23 @@ def test_a_surplus_copy_is_deleted_once_the_assigned_stores_have_theirs(tmp_path
         assert await cluster.find_stores(location.key) == stores
 
     run_scenario(tmp_path, scenario, store_count=4)
+
+
+def test_equal_slices_keep_the_copies_on_the_receipt_stores_of_each(tmp_path):
+    async def scenario(cluster):
+        model = await upload_model(cluster, 0)
+        [first] = model.slices
+        other_stores = tuple(sorted(set(cluster.stores).difference(first.receipt_stores)))[-2:]
+        slices = first, msgspec.structs.replace(first, receipt_stores=other_stores)
+        cluster.ledger.versions.append(model := msgspec.structs.replace(model, slices=slices))
+        topology, key = cluster.ledger.topology, model.weight_locations[0].key
+        expected_stores = sorted(
+            {store for part in slices for store in topology.get_blob_stores(key[0], part.receipt_stores)}
+        )
+        await cluster.wait_for_stores(key, expected_stores)
+        for _ in range(25):  # Each store checks for surplus copies in every tenth pass.
+            await cluster.wait_for_collection()
+        assert await cluster.find_stores(key) == expected_stores
+        assert not any(cluster.get_metric(store, "deleted_blobs_total") for store in expected_stores)
+
+    run_scenario(tmp_path, scenario, store_count=6)

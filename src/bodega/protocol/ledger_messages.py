@@ -419,8 +419,12 @@ class ModelVersion(msgspec.Struct, frozen=True, omit_defaults=True, dict=True):
         return [location for location in self.blob_locations if f".{self.version}." in location.name]
 
     @functools.cached_property
-    def locations_by_key(self) -> dict[BlobKey, BlobLocation]:
-        return {location.key: location for location in self.blob_locations}
+    def locations_by_key(self) -> dict[BlobKey, list[BlobLocation]]:
+        """Equal slices share one blob, and each of them lists its own receipt stores."""
+        locations: dict[BlobKey, list[BlobLocation]] = {}
+        for location in self.blob_locations:
+            locations.setdefault(location.key, []).append(location)
+        return locations
 
     @functools.cached_property
     def blob_keys(self) -> frozenset[BlobKey]:

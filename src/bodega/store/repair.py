@@ -39,6 +39,16 @@ def is_third_copy(topology: Topology, store: str, location: BlobLocation) -> boo
     return store not in location.receipt_stores and topology.is_blob_quorum(location.receipt_stores)
 
 
+def choose_location(topology: Topology, store: str, locations: list[BlobLocation]) -> BlobLocation:
+    """Of the locations of one blob, return one that assigns it to `store`, by a receipt if possible."""
+
+    def rank_location(location: BlobLocation) -> tuple[bool, bool]:
+        stores = topology.get_blob_stores(location.name, location.receipt_stores)
+        return store in stores, store in location.receipt_stores
+
+    return max(locations, key=rank_location) if len(locations) > 1 else locations[0]
+
+
 def is_healing_copy(topology: Topology, store: str, location: BlobLocation) -> bool:
     """Tell whether the copy replaces that of a lost store, and two others remain. It is then not urgent."""
     if store in location.receipt_stores or topology.lost_stores.isdisjoint(location.receipt_stores):
@@ -123,7 +133,9 @@ class Repairer:
         )
         blobs, locations = self._storage.index.blobs, []
         for key in [key for key in self._candidate_keys if key not in blobs]:
-            location = model_locations.get(key) or updates[key].location
+            location = choose_location(
+                topology, self._name, model_locations.get(key) or [updates[key].location]
+            )
             # After a start, the blob may have been waiting for any length of time.
             time = self._absence_times[key] = known_times.get(
                 key, now - delay_seconds if is_first_pass else now

@@ -12,7 +12,7 @@ from bodega.protocol.stores.store_messages import BlobKey
 from bodega.store.admission import Admission
 from bodega.store.blob_storage import BlobStorage
 from bodega.store.collector import Collector
-from bodega.store.repair import is_third_copy
+from bodega.store.repair import choose_location, is_third_copy
 from bodega.transport.blobs import locate_blobs
 from bodega.transport.service import ServiceContext
 
@@ -94,11 +94,12 @@ class SpaceRecovery:
     async def _delete_surplus_copies(self) -> None:
         """A repeated upload leaves them, and so does the healing of a store that has returned since."""
         model, topology = self._collector.model, self._router.topology
-        locations = map(model.locations_by_key.get, self._storage.index.models) if model else ()
+        groups = filter(None, map(model.locations_by_key.get, self._storage.index.models)) if model else ()
+        locations = (choose_location(topology, self._name, group) for group in groups)
         await self._delete_confirmed_copies(
             {
                 location: stores
-                for location in filter(self._holds_third_copy, filter(None, locations))
+                for location in filter(self._holds_third_copy, locations)
                 if self._name
                 not in (stores := topology.get_blob_stores(location.name, location.receipt_stores))
             }
